@@ -144,7 +144,7 @@ class Fleet:
         base_model, committed = map(
             self.operator.download_model, (manifest.base_version, manifest.version)
         )
-        base = RoundBase(manifest.base_version, VersionDetails(), {STABLE: base_model}, True)
+        base = RoundBase(manifest.base_version, VersionDetails(), {STABLE: base_model})
         summaries = dict.fromkeys(
             counted, aggregator.summarize_update(Architecture(), shared_update)
         )

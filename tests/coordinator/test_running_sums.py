@@ -53,9 +53,7 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number
         entry = UploadEntry(round_number, key, digests[key], len(payloads[key]), summaries[key])
         aggregator.presum_update(Architecture(), entry, payloads[key])
     table = VariantTable((Variant(variant=1, created_version=1, trained_version=1),))
-    base = RoundBase(
-        1, VersionDetails(table), dict.fromkeys((0, 1), aggregator.initial_model), True
-    )
+    base = RoundBase(1, VersionDetails(table), dict.fromkeys((0, 1), aggregator.initial_model))
 
     def sum_terms(terms):
         items = ((payloads[term.box_id], term.coefficients[0]) for term in terms)

@@ -137,8 +137,8 @@ def test_one_weak_alarm_founds_nothing():
 
 def test_nothing_is_forked_while_variants_are_off():
     payloads = create_updates("rain", 6, score=20)
-    summaries = {box_id: inspect_update(MODEL, item) for box_id, item in payloads.items()}
-    assert CLOSER.plan_round(create_base(), summaries, variants_enabled=False).targets.keys() == {0}
+    closer = RoundCloser(MODEL, get_policy("dpp", {"variants.enabled": False}), None)
+    assert close_round(closer, create_base(), payloads).models.keys() == {0}
 
 
 def test_a_variant_of_two_boxes_goes_only_to_them():
@@ -316,7 +316,7 @@ def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(tasks, is_re
 
 
 @pytest.mark.parametrize("score", [0, 1])
-def test_boxes_that_report_no_tasks_as_in_0_2_0_keep_those_of_their_variant(score):
+def test_boxes_that_report_no_tasks_keep_those_of_their_variant(score):
     payloads = create_updates("left", 5, 1, score) | create_updates("right", 3, 1, score)
     result = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads)
     assert [item.task_indices for item in result.table.variants] == [(2,), (2,)]

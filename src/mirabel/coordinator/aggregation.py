@@ -120,19 +120,13 @@ class ModelAggregator:
         weights = model.deserialize(content)
         return split_model(model, weights) if model.trains_scales else ModelFiles(content)
 
-    def convert_model(
-        self, base: RoundBase, content: bytes, may_anchor: bool
-    ) -> tuple[ModelFiles, str]:
+    def convert_model(self, base: RoundBase, content: bytes) -> tuple[ModelFiles, str]:
         model = self._model.read_architecture(content)
-        weights, plain = model.deserialize(content), model.replace_anchoring(None)
+        weights = model.deserialize(content)
         with self._gate_lock:
             architecture = Architecture(self.read_architecture(content).tasks)
             data = self._load_closer(architecture, base.known_tasks).gate.get_data()
         converted, weights, note = anchor_model(model, weights, data, self.policy.training)
-        if converted.anchoring and not may_anchor:
-            converted, weights = plain, converted.fold_weights(weights)
-            note = "Boxes train all parameters, since a box or a replica runs 0.2.0 or older"
-        # This drops the metadata that `fit` adds, with which release 0.1.0 cannot load a file.
         return split_model(converted, weights), note
 
     def measure_stable_model(self, base: RoundBase) -> GateReference:
@@ -170,7 +164,7 @@ class ModelAggregator:
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}
         planner = RoundCloser(self.get_model(*base.details.architecture), self.policy, None)
-        return planner.plan_round(self._decode_base(base), decoded, base.allows_variants)
+        return planner.plan_round(self._decode_base(base), decoded)
 
     def sum_updates(
         self, architecture: Architecture, items: Iterable[tuple[Bytes, float]]

@@ -22,7 +22,6 @@ from mirabel.learning.model.model_files import BASE_DIGEST, decode_tensors, get_
 from mirabel.learning.policy import early_commits
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
-from mirabel.wire.client import RefusedError
 from tests.coordinator.api.test_publishing import commit_updates, run_command
 from tests.support.anchored_fleets import FRAMES, MODEL, create_anchored_model
 from tests.support.coordinators import restore_replica, run_embedded_replica
@@ -166,30 +165,6 @@ async def test_version_1_may_be_anchored_before_every_replica_has_started(replic
 
     for _ in range(2):
         await train_scales(replica)
-
-
-async def test_no_model_is_anchored_while_a_node_runs_an_older_release(replica, monkeypatch):
-    await replica.stop()
-    with monkeypatch.context() as patch:
-        patch.setattr(formats, "ANNOUNCED_FORMATS", (2,))
-        await replica.start()
-    assert "runs 0.2.0" in (await publish_seed(replica, 2))["note"]
-    await replica.stop()
-    await replica.start()
-    await send_report(replica, "box-b", model_format=2)
-    assert "runs 0.2.0" in (await publish_seed(replica, 2))["note"]
-    await send_report(replica, "box-b", model_format=3)
-    assert "train scales" in (await publish_seed(replica, 2))["note"]
-
-    # A box that was offline until now keeps version 3, and its update gets no receipt.
-    await send_report(replica, "box-c", model_format=2)
-    round_number, _ = await replica.get_open_round()
-    with pytest.raises(RefusedError):
-        await replica.send_upload(replica.create_upload("box-c", round_number, 3))
-    await run_command(replica, "rollback", 4)  # box-c is no worse off
-    await run_command(replica, "rollback", 3)
-    with pytest.raises(OperationError, match=r"anchored.*cannot load: box-c"):
-        await run_command(replica, "rollback", 4)
 
 
 async def test_alarms_shorten_a_short_period_only_if_the_model_trains_scales(replica, monkeypatch):

@@ -16,7 +16,7 @@ from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
-from mirabel.coordinator.protocol import formats, history
+from mirabel.coordinator.protocol import history
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.datasets.datasets import write_dataset
@@ -349,24 +349,6 @@ async def test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force(repli
     with pytest.raises(OperationError, match=r"cannot load: old-box.*after a reboot"):
         await run_command(replica, "rollback", 2)
     assert (await run_command(replica, "rollback", 2, "--force"))["model"]["version"] == 4
-
-
-async def test_variants_and_publish_stay_off_while_a_replica_is_not_upgraded(replica, monkeypatch):
-    await replica.stop()
-    with monkeypatch.context() as patch:  # release 0.1.0 announces nothing
-        patch.setattr(formats.FormatRegister, "announce_support", lambda *_: asyncio.sleep(0))
-        await replica.start()
-    novel = {"drifted": create_novel_update(replica.model)}
-    manifest = await commit_updates(replica, novel)
-    assert (manifest.status, manifest.variants) == ("committed", ())
-    assert not list(replica.config.data_dir.glob("blobs/*.details"))
-    with pytest.raises(
-        OperationError, match="upgrade and start every replica first: coordinator-0"
-    ):
-        await run_command(replica, "publish", write_model(replica, "model")[1])
-    await replica.stop()
-    await replica.start()
-    assert (await commit_updates(replica, novel)).variants
 
 
 async def test_manifests_are_packed_and_expire_only_if_clock_and_count_agree(replica, monkeypatch):

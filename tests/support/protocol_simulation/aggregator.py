@@ -42,8 +42,8 @@ class ListingAggregator:
     def split_model(self, content):
         return ModelFiles(content)
 
-    def convert_model(self, base, content, may_anchor):
-        return ModelFiles(content, b"base of " + content if may_anchor else None), ""
+    def convert_model(self, base, content):
+        return ModelFiles(content, b"base of " + content if content[0] % 2 else None), ""
 
     def measure_stable_model(self, base):
         return GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
@@ -56,7 +56,7 @@ class ListingAggregator:
 
     def plan_round(self, base, summaries):
         canaries = {item.variant for item in base.details.table.variants if item.canary_tag}
-        numbers = sorted({STABLE, 1, 2} - canaries) if base.allows_variants else [STABLE]
+        numbers = sorted({STABLE, 1, 2} - canaries)
         targets = {}
         for box_id in summaries:
             variant = self._random.choice(numbers)

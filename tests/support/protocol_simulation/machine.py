@@ -113,7 +113,7 @@ class Machine:
             await operations.roll_back(random.randint(1, head.current.version))
         elif choice < 0.1:
             await operations.publish_model(
-                random.randbytes(8), random.choice([None, "depot=north"]), may_anchor=choice < 0.08
+                random.randbytes(8), random.choice([None, "depot=north"])
             )
         elif choice < 0.13:
             await operations.promote_canary()

@@ -24,7 +24,6 @@ from mirabel.coordinator.protocol.records import Architecture
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     INT8_METADATA,
-    NEWEST_FORMAT,
     decode_metadata,
     describe_model,
 )
@@ -76,7 +75,6 @@ class PublishingRoutes:
             tag,
             parse_precondition(request),
             self._create_check(request, allows_int8=INT8_METADATA.items() <= metadata.items()),
-            may_anchor=not self._list_boxes_below(NEWEST_FORMAT),
         )
         publication = await self._describe_publication("publish", tag, note)
         return create_command_reply(request, publication, (await self._read_known_spec()).tasks)

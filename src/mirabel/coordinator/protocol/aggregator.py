@@ -18,7 +18,6 @@ class RoundBase(NamedTuple):
     version: int
     details: VersionDetails
     models: Mapping[int, bytes]  # by variant, without a canary
-    allows_variants: bool
     known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
     base_content: bytes | None = None  # the base file that `models` name
     box_count: int = 0  # these four are as in `BaseVersion`
@@ -45,9 +44,7 @@ class Aggregator(Protocol):
     def split_model(self, content: bytes) -> ModelFiles:
         """Return a whole model file as the fleet stores it."""
 
-    def convert_model(
-        self, base: RoundBase, content: bytes, may_anchor: bool
-    ) -> tuple[ModelFiles, str]:
+    def convert_model(self, base: RoundBase, content: bytes) -> tuple[ModelFiles, str]:
         """Anchor or fold the model as the policy says. Return its files, and what boxes train."""
 
     def measure_stable_model(self, base: RoundBase) -> GateReference: ...

@@ -50,7 +50,8 @@ class Committer:
         for number in ANNOUNCED_FORMATS:
             if number > head.format and not await self.formats.list_old_replicas(number):
                 return replace(head, format=number)
-        return head
+        # Every release that can run beside this one supports format 3.
+        return replace(head, format=3) if head.format < 3 else head
 
     def describe_skip(
         self, head: Head, task_names: Sequence[str], digests: Mapping[str, str | None], reason: str
@@ -163,7 +164,7 @@ def create_version(
         base=models[STABLE].base,
         version=head.current.version + 1,
         variants=variants,
-        details=blobs.add_blob("details", content) if head.format > 1 else None,
+        details=blobs.add_blob("details", content),
         command_version=head.current.command_version,
     )
 

@@ -121,7 +121,6 @@ class Operations:
             return counts[tasks]
 
         async def swap_catalog(head: Head, revision: int) -> bool:
-            await self._require_format_2(head)
             catalog = await self.committer.archive.read_catalog(head)
             label_counts = await count_labels(head)
             if not (any(label_counts.values()) or is_for_new_tasks):
@@ -180,24 +179,19 @@ class Operations:
         canary_tag: str | None = None,
         precondition: Precondition = NO_PRECONDITION,
         check_change: CheckChange = _allow_change,
-        may_anchor: bool = False,
     ) -> str | None:
         """Commit a model as the only one of a new version, or as a canary beside the others.
 
-        `may_anchor` says that every box can load an anchored model. Return a sentence on what
-        boxes train, unless an earlier attempt has committed the model.
+        Return a sentence on what boxes train, unless an earlier attempt has committed the model.
         """
         candidates: dict[object, _Candidate] = {}
         note = None
 
         async def plan_version(head: Head, blobs: NewBlobs) -> _NewVersion:
             nonlocal note
-            await self._require_format_2(head)
             if (key := await self._identify_gate(head)) not in candidates:
                 base = await self._read_base_for(head, content)
-                files, note = await asyncio.to_thread(
-                    self.aggregator.convert_model, base, content, may_anchor and head.format >= 3
-                )
+                files, note = await asyncio.to_thread(self.aggregator.convert_model, base, content)
                 candidates[key] = await self._measure_candidate(base, files)
             candidate = candidates[key]
             model = store_model(blobs, candidate.files)
@@ -340,11 +334,6 @@ class Operations:
         return await self.committer.store.swap_head(
             revision, replace(head, sequence=head.sequence + 1)
         )
-
-    async def _require_format_2(self, head: Head) -> None:
-        if head.format == 1:
-            old_ids = ", ".join(await self.committer.formats.list_old_replicas(2))
-            raise CommandRefusedError(f"upgrade and start every replica first: {old_ids} did not")
 
 
 def _replace_models(reason: str, model: StoredModel, candidate: _Candidate) -> _NewVersion:

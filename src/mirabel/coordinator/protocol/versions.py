@@ -53,7 +53,7 @@ class VersionReader:
         if (base := self._base)[0] != current.base:
             content = await self._archive.read_uncached_blob(current.base) if current.base else None
             base = self._base = (current.base, content)
-        return RoundBase(current.version, details, models, head.format > 1, known_tasks, base[1])
+        return RoundBase(current.version, details, models, known_tasks, base[1])
 
     async def read_files(self, model: StoredModel) -> ModelFiles:
         base_content = await self._archive.read_uncached_blob(model.base) if model.base else None

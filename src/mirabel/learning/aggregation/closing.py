@@ -120,14 +120,8 @@ class RoundCloser:
     def get_group(self, record: TrainingRecord) -> tuple[int, bool]:
         return record.variant, record.is_novel
 
-    def plan_round(
-        self,
-        base: BaseVersion,
-        summaries: Mapping[str, UpdateSummary],
-        variants_enabled: bool = True,
-    ) -> RoundPlan:
-        """Without `variants_enabled`, nothing is forked: drifted boxes train their own base."""
-        has_variants = variants_enabled and self._policy.variants.enabled
+    def plan_round(self, base: BaseVersion, summaries: Mapping[str, UpdateSummary]) -> RoundPlan:
+        has_variants = self._policy.variants.enabled
         stepless = frozenset(key for key, item in summaries.items() if not item.record.step_count)
         plan = RoundPlan({}, {}, {}, has_variants, stepless)
         contributor_ids = {

@@ -252,7 +252,6 @@ def _add_drifted_tasks(
     """
     tasks = range(len(records[0].example_counts))
     scores = np.array([record.drift_scores or [0] * len(tasks) for record in records], float)
-    # A box or a replica that runs 0.2.0 omits `variant_task_indices`.
     needed_tasks = [record.variant_task_indices or parent_tasks for record in records]
     scores += [[CERTAIN_SCORE * (task in item) for task in tasks] for item in needed_tasks]
     totals, runner_ups = scores.sum(axis=0), np.sort(scores, axis=0)[:-1].max(axis=0, initial=0)
