@@ -1,5 +1,21 @@
 """The two kinds of error that a command reports as one line, without a traceback."""
 
+import errno
+import ssl
+
+# These say that a path, its permissions or its content is wrong. Any other may pass by itself.
+_PERMANENT_ERRNOS = (
+    errno.ENOENT,
+    errno.ENOTDIR,
+    errno.EISDIR,
+    errno.ELOOP,
+    errno.ENAMETOOLONG,
+    errno.EACCES,
+    errno.EPERM,
+    errno.EINVAL,
+    errno.ESPIPE,
+)
+
 
 class OperationError(Exception):
     """A valid operation failed. The command exits with status 1."""
@@ -7,3 +23,14 @@ class OperationError(Exception):
 
 class InputError(Exception):
     """An argument or input file is invalid. The command exits with status 2."""
+
+
+def create_read_error(cause: BaseException, message: str) -> InputError | OperationError:
+    """Classify a failure to read a file. systemd restarts a node only after an `OperationError`."""
+    # The `errno` of an `SSLError` is OpenSSL's code, and some decoders raise `OSError` with none.
+    is_system_error = isinstance(cause, OSError) and not isinstance(cause, ssl.SSLError)
+    is_transient = is_system_error and getattr(cause, "errno", None) not in (
+        None,
+        *_PERMANENT_ERRNOS,
+    )
+    return OperationError(message) if is_transient else InputError(message)

@@ -1,6 +1,5 @@
 """Read and write validated TOML files."""
 
-import errno
 import re
 import reprlib
 import tomllib
@@ -10,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 import tomli_w
 
-from mirabel.common.errors import InputError, OperationError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.structs import (
     IDENTIFIER_DESCRIPTION,
     IDENTIFIER_PATTERN,
@@ -21,8 +20,6 @@ from mirabel.common.structs import (
 T = TypeVar("T")
 
 FILE_BYTES_MAX = 4 << 20
-# systemd does not restart a node after an `InputError`, but another attempt may cure these.
-_TRANSIENT_ERRNOS = (errno.EIO, errno.ESTALE, errno.ENOMEM, errno.EMFILE, errno.ENFILE)
 _LOCATION_PATTERN = re.compile(r"(.*) - at `\$\.?([^`]*)`", re.DOTALL)
 
 
@@ -35,8 +32,7 @@ def read_toml(path: Path, settings_type: type[T]) -> T:
             raise InputError(f"{path}: the file exceeds the limit of {FILE_BYTES_MAX} bytes")
         document = tomllib.loads(content.decode("utf-8-sig"))
     except OSError as error:
-        error_type = OperationError if error.errno in _TRANSIENT_ERRNOS else InputError
-        raise error_type(f"{path}: {error.strerror}") from None
+        raise create_read_error(error, f"{path}: {error.strerror}") from None
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: byte {error.start} is not UTF-8; save it as UTF-8") from None
     except (ValueError, RecursionError) as error:

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
@@ -58,8 +58,8 @@ class ModelAggregator:
             first_model = self.get_model(None, self.read_architecture(self.initial_model).anchoring)
             first_model.deserialize(self.initial_model)
         except (OSError, InvalidModelError) as error:
-            raise InputError(
-                f"initial_model_file = '{config.initial_model_file}': {error}"
+            raise create_read_error(
+                error, f"initial_model_file = '{config.initial_model_file}': {error}"
             ) from None
         if config.validation_file is not None and not config.validation_file.exists():
             raise InputError(f"validation_file = '{config.validation_file}' does not exist")

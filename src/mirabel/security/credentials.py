@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, cast
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.structs import IDENTIFIER_PATTERN
 
 Role = Literal["box", "operator", "replica", "viewer"]
@@ -103,4 +103,4 @@ def read_key_file(path: Path) -> str:
     try:
         return path.read_text(encoding="utf-8-sig", errors="replace").strip()
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+        raise create_read_error(error, f"{path}: {error.strerror}") from None

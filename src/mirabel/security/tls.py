@@ -5,7 +5,7 @@ import ssl
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 
 # Replicas offer this ALPN name, which the server never selects. It moves their handshakes ahead of
 # the boxes' and enlarges their buffers, and grants no access.
@@ -19,8 +19,9 @@ def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLCont
     try:
         context.load_cert_chain(certificate_file, key_file, password="")
     except OSError as error:
-        raise InputError(
-            f"cannot load certificate {certificate_file} with key {key_file}: {error.strerror}"
+        raise create_read_error(
+            error,
+            f"cannot load certificate {certificate_file} with key {key_file}: {error.strerror}",
         ) from None
     return context
 
@@ -30,7 +31,9 @@ def create_client_context(ca_file: Path | None) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cafile=ca_file)
     except OSError as error:
-        raise InputError(f"{ca_file}: cannot load CA certificates: {error.strerror}") from None
+        raise create_read_error(
+            error, f"{ca_file}: cannot load CA certificates: {error.strerror}"
+        ) from None
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     return context
 

@@ -15,7 +15,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
 from mirabel.coordinator.backup import BackupReader
@@ -70,7 +70,7 @@ async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) ->
         saved = await asyncio.to_thread(_read_saved_reports, config, path)
     except FileNotFoundError:
         pass
-    except (OSError, InputError, msgspec.DecodeError) as error:
+    except (OSError, InputError, OperationError, msgspec.DecodeError) as error:
         logger.warning("last_reports_unreadable", extra={"error": str(error)})
     else:
         monitor.restore_reports(saved.reports, elapsed_s=max(time.time() - saved.saved_at, 0.0))

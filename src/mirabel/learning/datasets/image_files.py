@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.label_tables import IMAGE_SUFFIXES, LabelTable, normalize_task_name
 
@@ -164,7 +164,7 @@ def _list_files(directory: Path) -> Iterator[str]:
     """Yield the paths of the files that are not hidden, relative to `directory` and sorted."""
 
     def raise_error(error: OSError) -> NoReturn:
-        raise InputError(f"{error.filename}: {error.strerror}")
+        raise create_read_error(error, f"{error.filename}: {error.strerror}")
 
     visited, entry_count = set(), 0
     for parent, subdirectories, names in os.walk(directory, onerror=raise_error, followlinks=True):

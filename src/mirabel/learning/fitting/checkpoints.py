@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
@@ -55,7 +55,7 @@ def read_checkpoint(path: Path) -> Checkpoint:
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: metadata key {UNTRAINED_CLASSES_KEY}: {error}") from None
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+        raise create_read_error(error, f"{path}: {error.strerror}") from None
     except InvalidModelError as error:
         raise InputError(f"{path}: {error}") from None
 
