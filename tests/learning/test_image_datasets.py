@@ -161,8 +161,10 @@ def test_a_column_of_masks_is_told_from_one_of_indices(directory, cells, expecte
 def test_a_mask_that_does_not_fit_is_an_error(directory):
     with pytest.raises(InputError, match=r"line 2: .* could be a mask"):
         read_column(directory, ["[0, 0, 1]", "[2]"], "multi_label")
-    with pytest.raises(InputError, match="masks of 2 classes, expected 3"):
-        read_column(directory, ["[0, 1]"], "multi_label", TaskSpec("a", 3, kind="multi_label"))
+    with pytest.raises(InputError, match="mask of 2 classes, expected 3"):
+        read_column(
+            directory, ["[0, 1]", "[1, 1]"], "multi_label", TaskSpec("a", 3, kind="multi_label")
+        )
 
 
 def test_numbers_are_the_names_of_a_models_classes_or_are_refused(directory):
@@ -362,7 +364,7 @@ def test_empty_cell_in_a_column_of_masks_has_no_class(directory, mask):
 @pytest.mark.parametrize("other", ["true;false", "blurred"])
 def test_mask_among_other_cells_is_refused(directory, other):
     text = CLEAN_TABLE.replace("pram;dog", "true;false;true").replace("NA", other)
-    with pytest.raises(InputError, match=r"line 2: .* is a mask"):
+    with pytest.raises(InputError, match=r"line 2: .* could be a mask"):
         read_table(directory, text)
 
 

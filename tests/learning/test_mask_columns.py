@@ -61,26 +61,54 @@ def test_an_unreadable_column_of_masks_is_refused(tmp_path, cells):
         read_column(tmp_path, *cells)
 
 
-def test_lists_of_names_may_repeat_a_name_or_have_the_name_na(tmp_path):
-    assert read_column(tmp_path, "eu;eu;na", "eu") == (("eu", "na"), [0b11, 0b01])
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (("dog;dog;pram", "dog"), (("dog", "pram"), [0b11, 0b01])),
+        (("dog;", "dog; pram;", "None"), (("dog", "pram"), [0b01, 0b11, 0])),
+        (("car;red", "red;car", "bus;red"), (("bus", "car", "red"), [0b110, 0b110, 0b101])),
+        (("0;1", "1;0"), ((), [0b10, 0b01])),
+        (("false;true", ""), ((), [0b10, 0])),
+    ],
+)
+def test_lists_with_one_meaning_are_read(tmp_path, cells, expected):
+    assert read_column(tmp_path, *cells) == expected
 
 
 @pytest.mark.parametrize(
-    "cells", [("['bike', 'dog']", "[nan]"), ("[2, 3]", "[-1]"), ("dog;NA", "NA;NA")]
+    "cells",
+    [
+        ("yes;;", ";yes;", ";;yes"),
+        ("x;-;-", "-;x;-"),
+        ("dog;NA", "pram"),
+        ("ja;nein", "nein;ja"),
+        ("yes;yes", "yes;"),
+        ("0;1", "1;0", ""),
+        ("2;0;0", "0;1;3"),
+    ],
+)
+def test_a_cell_with_two_meanings_is_named(tmp_path, cells):
+    with pytest.raises(InputError, match=f"line 2: objects = '{cells[0]}': "):
+        read_column(tmp_path, *cells)
+
+
+def test_a_models_class_may_be_named_like_a_missing_value(tmp_path):
+    task = TaskSpec("objects", 2, kind="multi_label", class_names=("eu", "na"))
+    assert read_column(tmp_path, "eu;na", "na;eu", known_tasks=(task,))[1] == [0b11, 0b11]
+
+
+@pytest.mark.parametrize(
+    "cells", [("['bike', 'dog']", "[nan]"), ("[2, 3]", "[-1]"), ("dog", "NA;NA")]
 )
 def test_a_list_of_missing_values_among_classes_is_refused(tmp_path, cells):
-    with pytest.raises(InputError, match=r"line 3: .* no class or no label"):
+    with pytest.raises(InputError, match=r"line 3: .* empty or missing item"):
         read_column(tmp_path, *cells)
 
 
 @pytest.mark.parametrize("cell", ["[None, None, None]", "[None]", ";;", "1;;0;0"])
 def test_a_mask_with_empty_values_is_refused(tmp_path, cell):
-    with pytest.raises(InputError, match=r"line 4: .* None or an empty value"):
+    with pytest.raises(InputError, match=r"line 4: .* empty or missing item"):
         read_column(tmp_path, "[1, 0, 0]", "[0, 1, 1]", cell)
-
-
-def test_padded_lists_of_names_are_not_masks(tmp_path):
-    assert read_column(tmp_path, "dog;-;-", "dog;pram;-") == (("-", "dog", "pram"), [0b011, 0b111])
 
 
 def test_numpy_scalars_match_the_class_names_of_a_model(tmp_path):
@@ -95,7 +123,7 @@ def test_numpy_scalars_match_the_class_names_of_a_model(tmp_path):
     [("[1, None, None]", "[None, 1, None]"), ("1;;", ";1;"), ("[1, 0]", "[0, 1]", "[None, None]")],
 )
 def test_masks_with_empty_values_are_not_read_as_indices(tmp_path, cells):
-    with pytest.raises(InputError, match="None or an empty value"):
+    with pytest.raises(InputError, match="empty or missing item"):
         read_column(tmp_path, *cells)
 
 
@@ -114,7 +142,7 @@ def test_unnamed_columns_do_not_match_numpy_scalars_by_index(tmp_path):
 
 @pytest.mark.parametrize("cells", [("[1, , ]", "[, 1, ]"), ("[1,,0]", "[0,,1]")])
 def test_bracketed_masks_with_gaps_are_refused(tmp_path, cells):
-    with pytest.raises(InputError, match="None or an empty value"):
+    with pytest.raises(InputError, match="empty or missing item"):
         read_column(tmp_path, *cells)
 
 
