@@ -89,6 +89,7 @@ groups:
             The error on {{ $value }} boxes is high, and two rounds have not lowered it.
             `mirabel status` names them, and any cause.
 
+      # The replicas hold `previous` constant from an increase of 0.1 until the error has recovered.
       - alert: MirabelModelWorse
         expr: >
           max by (variant, task) (
@@ -99,8 +100,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >
-            {{ $labels.task }} is wrong on {{ $value | humanizePercentage }} more labels than under the
-            previous version. If no drift explains it, run `mirabel freeze` and `mirabel rollback`.
+            {{ $labels.task }} is wrong on {{ $value | humanizePercentage }} more labels than under
+            earlier versions. If no drift explains it, run `mirabel freeze` and `mirabel rollback`.
 
       - alert: MirabelFleetLate
         expr: max(increase(mirabel_fleet_late_total[5m])) > 0

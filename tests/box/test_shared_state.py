@@ -40,15 +40,9 @@ def test_ring_capacity_does_not_depend_on_the_page_size(monkeypatch, page_bytes)
         assert state.read_examples().versions.tolist() == list(range(row_count))
 
 
-def test_swap_resets_the_live_error_and_may_add_a_task():
+def test_swap_may_add_a_task():
     state = SharedState(MODEL)
-    state.set_serving_version(1)
-    for version in (0, 1, 1):
-        append_example(state, version)
-    assert state.read_live_error()[1:] == ((0, 2, 0), (0, 2, 0))
     state.set_serving_version(2, variant=1, task_count=4)
-    swap, labelled, wrong = state.read_live_error()
-    assert (swap.version, swap.variant, labelled, wrong) == (2, 1, (0,) * 4, (0,) * 4)
     state.set_serving_version(3, task_count=3)
     assert len(state.read_demand(0).offered) == 4
 

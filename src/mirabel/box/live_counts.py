@@ -1,53 +1,142 @@
-"""Counts labels by the model that gave the answer, which the box may no longer serve."""
+"""Counts labels by the model that gave the answer, and reports them until they are acknowledged.
+
+The server only adds to `LiveCounters`. The agent's `LiveCountLedger` lists a model in every report
+until it is retired. A replica adds the difference from the box's previous report, so a lost or
+repeated report changes no sum. Labels that follow a retirement start a new generation from zero.
+"""
+
+import itertools
+import mmap
+from typing import Protocol
 
 import msgspec
+import numpy as np
 
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.learning.model.spec import TASK_COUNT_MAX
+from mirabel.wire.boxes import EarlierModelCounts, Report
 
-MODEL_COUNT_MAX = 8
-# Reports repeat an earlier model's counts for this long after its last label or its swap.
-RETENTION_S = 60.0
-ENCODED_BYTES_MAX = MODEL_COUNT_MAX * (64 + 2 * 9 * TASK_COUNT_MAX)
+VERSION_COUNT_MAX = 64  # replicas keep no counts of older versions either
+LISTED_MODEL_COUNT_MAX = 16  # the limit of `Report.earlier_counts`
+# A replica relays a report only after its reply, and may crash or skip it for a newer one.
+ACKNOWLEDGEMENT_COUNT = 3
 
+_SHAPE = (TASK_COUNT_MAX, 2, VARIANT_COUNT_MAX + 1, VERSION_COUNT_MAX)
+_COUNT_BITS = 40
+LEDGER_BYTES_MAX = (VARIANT_COUNT_MAX + 1) * VERSION_COUNT_MAX * (64 + 4 * 9 * TASK_COUNT_MAX)
 
-class LiveCounts(msgspec.Struct, array_like=True):
-    key: tuple[int, int]  # version and variant
-    generation: int  # as in `EarlierModelCounts`
-    label_time_s: float
-    labelled: list[int]  # by task, up to the last that has a label
-    wrong: list[int]
-
-
-_DECODER = msgspec.msgpack.Decoder(list[LiveCounts])
+ModelKey = tuple[int, int]  # version and variant
+Counts = list[int]  # for each task, its labels and then its wrong answers
 
 
-class LiveCountTable:
-    """The counts of the served model, and of the others that had a label most recently."""
+class LiveCounters:
+    """Counts since boot, in shared memory, indexed by the version modulo `VERSION_COUNT_MAX`.
 
-    def __init__(self, content: bytes, serving_key: tuple[int, int], now_s: float) -> None:
-        self._serving_key = serving_key
-        self._now_s = now_s
-        self.entries = {
-            item.key: item
-            for item in (_DECODER.decode(content) if content else ())
-            if item.key == serving_key or now_s - item.label_time_s <= RETENTION_S
+    Each word has that division's quotient above its count, so reusing an index needs no reset.
+    """
+
+    def __init__(self) -> None:
+        memory = mmap.mmap(-1, 8 * int(np.prod(_SHAPE)))
+        self._words = np.frombuffer(memory, np.int64).reshape(_SHAPE)
+
+    def add_label(self, version: int, variant: int, task_index: int, is_wrong: bool) -> None:
+        quotient, remainder = divmod(int(version), VERSION_COUNT_MAX)
+        for column in range(1 + bool(is_wrong)):
+            index = (task_index, column, variant, remainder)
+            word = max(int(self._words[index]), quotient << _COUNT_BITS)
+            self._words[index] = word + (word >> _COUNT_BITS == quotient)
+
+    def read_counts(self, task_count: int) -> dict[ModelKey, Counts]:
+        words = self._words[:task_count].copy().reshape(-1, *_SHAPE[2:])
+        quotients = words.max(axis=0) >> _COUNT_BITS
+        counts = (words - (quotients << _COUNT_BITS)).clip(0)
+        return {
+            (int(quotients[variant, remainder]) * VERSION_COUNT_MAX + remainder, variant): counts[
+                :, variant, remainder
+            ].tolist()
+            for variant, remainder in np.argwhere(counts.any(axis=0)).tolist()
         }
 
-    def add_label(self, key: tuple[int, int], task_index: int, is_wrong: bool) -> None:
-        generation = int(1000 * self._now_s) % (1 << 16)
-        counts = self.entries.pop(key, None) or LiveCounts(key, generation, self._now_s, [], [])
-        if len(self.entries) >= MODEL_COUNT_MAX:
-            del self.entries[next(item for item in self.entries if item != self._serving_key)]
-        for values, increment in ((counts.labelled, 1), (counts.wrong, int(is_wrong))):
-            values.extend([0] * (task_index + 1 - len(values)))
-            values[task_index] += increment
-        counts.label_time_s = self._now_s
-        self.entries[key] = counts
 
-    def start_retention(self) -> None:
-        """Call this when the served model is replaced."""
-        if counts := self.entries.get(self._serving_key):
-            counts.label_time_s = self._now_s
+class _Entry(msgspec.Struct, array_like=True):
+    retired: Counts = []
+    reported: Counts = []  # this includes `retired`, and differs from it while the model is listed
+    acknowledgement_count: int = 0  # of samples that had `reported`
 
-    def encode_entries(self) -> bytes:
-        return msgspec.msgpack.encode(list(self.entries.values()))
+    @property
+    def is_listed(self) -> bool:
+        return any(_subtract_counts(self.reported, self.retired))
+
+
+class _Storage(Protocol):
+    def read(self) -> bytes: ...
+
+    def write(self, content: bytes) -> None: ...
+
+
+class LiveCountLedger:
+    """What the agent has reported. `storage` outlives the agent, as `counters` does."""
+
+    def __init__(self, counters: LiveCounters, storage: _Storage) -> None:
+        self._counters = counters
+        self._storage = storage
+        self._entries: dict[ModelKey, _Entry] = {}
+        if content := storage.read():
+            self._entries = msgspec.msgpack.decode(content, type=dict[ModelKey, _Entry])
+        self._sequence: int | None = None
+        self._is_acknowledged = False
+
+    def attach_counts(self, report: Report) -> Report:
+        """Reports of one demand sample have no order, so they all get the same counts."""
+        serving_key = (report.serving_version, report.serving_variant)
+        task_count = len(report.demand.labelled)
+        if report.demand.sequence != self._sequence:
+            self._sequence, self._is_acknowledged = report.demand.sequence, False
+            self._update_entries(self._counters.read_counts(task_count), serving_key)
+        serving_counts, earlier_counts = (0, 0) * task_count, []
+        for key, entry in self._entries.items():
+            if not entry.is_listed:
+                continue
+            counts = _subtract_counts(entry.reported, entry.retired)
+            if key == serving_key:  # it is listed too, since only the list has a generation
+                serving_counts = counts
+            earlier_counts.append(
+                EarlierModelCounts(*key, sum(entry.retired), counts[::2], counts[1::2])
+            )
+        return msgspec.structs.replace(
+            report,
+            model_labelled=serving_counts[::2],
+            model_wrong=serving_counts[1::2],
+            earlier_counts=tuple(earlier_counts),
+        )
+
+    def record_acknowledgement(self) -> None:
+        """Call this if a replica that is in contact with its peers has accepted the last report."""
+        if not self._is_acknowledged:
+            self._is_acknowledged = True
+            for entry in self._entries.values():
+                entry.acknowledgement_count += entry.is_listed
+
+    def _update_entries(self, totals: dict[ModelKey, Counts], serving_key: ModelKey) -> None:
+        keys = sorted(totals, key=lambda key: (key != serving_key, key))
+        entries = self._entries = {key: self._entries.get(key) or _Entry() for key in keys}
+        for key, entry in entries.items():
+            if entry.acknowledgement_count >= ACKNOWLEDGEMENT_COUNT and key != serving_key:
+                entry.retired, entry.acknowledgement_count = entry.reported, 0
+        listed = [key for key in keys if entries[key].is_listed]
+        changed = [key for key in keys if any(_subtract_counts(totals[key], entries[key].reported))]
+        waiting = [key for key in changed if key not in listed]
+        waiting.sort(key=lambda key: (key != serving_key, sum(entries[key].retired)))
+        free_count = LISTED_MODEL_COUNT_MAX - len(listed)
+        for key in changed:
+            # While some must wait, listed counts stay constant, so that they can be retired.
+            is_updated = key in listed and (key == serving_key or len(waiting) <= free_count)
+            if is_updated or key in waiting[:free_count]:
+                entries[key].reported, entries[key].acknowledgement_count = totals[key], 0
+        self._storage.write(msgspec.msgpack.encode(entries))
+
+
+def _subtract_counts(counts: Counts, earlier: Counts) -> tuple[int, ...]:
+    return tuple(
+        max(new - old, 0) for new, old in itertools.zip_longest(counts, earlier, fillvalue=0)
+    )

@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from mirabel.box.frame_samples import FrameSamples
-from mirabel.box.live_counts import ENCODED_BYTES_MAX, LiveCounts, LiveCountTable
+from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
 from mirabel.box.storage.label_log import UNASSIGNED_ROUND, LogPosition
 from mirabel.box.training.label_assignment import LabelAssignment
 from mirabel.learning.model.examples import Examples
@@ -196,6 +196,7 @@ class SharedState:
         self._boot_assignment = _Record(b"", _ASSIGNMENT_BYTES_MAX)
         self.counted_round = _allocate_counters(1)  # as in `TrainingJob`; it outlives an agent
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
+        self.live_count_ledger = _Record(b"", LEDGER_BYTES_MAX)
 
         # The trainer writes these.
         self.trainer_read_failure_count = _allocate_counters(1)  # of model and base files
@@ -210,7 +211,7 @@ class SharedState:
         self.labelled = _allocate_counters(TASK_COUNT_MAX)
         self.wrong = _allocate_counters(TASK_COUNT_MAX)
         self.backlog = _allocate_counters(TASK_COUNT_MAX)  # not cumulative
-        self._live_counts = _Record(b"", ENCODED_BYTES_MAX)
+        self.live_counters = LiveCounters()
         self.late_count = _allocate_counters(1)  # requests whose reply came after the deadline
         self._task_count = _allocate_counters(1)  # the most that a served model has had
         self._task_count[0] = model.task_count
@@ -319,23 +320,6 @@ class SharedState:
             alarm_task_indices=tuple(np.flatnonzero(self.drift_alarms[tasks]).tolist()),
         )
 
-    def read_live_error(self) -> tuple[Swap, tuple[int, ...], tuple[int, ...]]:
-        """Return the model that is served now, with its `model_labelled` and `model_wrong`."""
-        swap = self.list_swaps()[-1]
-        counts = self._read_live_counts(swap[1:]).entries.get(swap[1:])
-        labelled, wrong = (counts.labelled, counts.wrong) if counts else ([], [])
-        padding = [0] * (self._task_count[0] - len(labelled))
-        return swap, tuple(labelled + padding), tuple(wrong + padding)
-
-    def list_earlier_counts(self, swap: Swap) -> list[LiveCounts]:
-        """Return the counts of the models other than that of `swap`."""
-        entries = self._read_live_counts(swap[1:]).entries
-        return [item for key, item in entries.items() if key != swap[1:]]
-
-    def _read_live_counts(self, serving_key: tuple[int, int] | None = None) -> LiveCountTable:
-        serving_key = serving_key or (self._serving_model[0], self._serving_model[1])
-        return LiveCountTable(self._live_counts.read(), serving_key, time.monotonic())
-
     def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> Examples:
         """Remove and return the oldest examples, possibly none. Only one process may call this."""
         return self._examples.read_rows(bytes_max)
@@ -399,10 +383,6 @@ class SharedState:
     def set_serving_version(self, version: int, variant: int = 0, task_count: int = 0) -> None:
         """Record a swap to a model that has `task_count` tasks."""
         self._task_count[0] = max(self._task_count[0], task_count)
-        # Reports have omitted expired counts, which would count twice if their model returned.
-        table = self._read_live_counts()
-        table.start_retention()
-        self._live_counts.write(table.encode_entries())
         swaps = self._swaps.read() + _SWAP_FORMAT.pack(time.monotonic(), version, variant)
         self._swaps.write(swaps[-SWAP_COUNT_MAX * _SWAP_FORMAT.size :])
         self._serving_model[0], self._serving_model[1] = version, variant
@@ -428,8 +408,6 @@ class SharedState:
         """
         self.labelled[task_index] += 1
         self.wrong[task_index] += int(is_wrong)
-        table = self._read_live_counts()
-        table.add_label((int(version), int(variant)), task_index, is_wrong)
-        self._live_counts.write(table.encode_entries())
+        self.live_counters.add_label(version, variant, task_index, is_wrong)
         fields = _LABEL_FORMAT.pack(task_index, label, is_wrong, version, variant)
         return self._examples.append_row(bytes(inputs) + fields)

@@ -34,7 +34,7 @@ async def test_repeated_reordered_and_lost_reports_count_once(fleet, client):
 async def test_restart_of_a_box_does_not_lower_a_counter(fleet, client):
     for boot_id, uptime_s in ((1, 100), (1, 110), (2, 1), (2, 6)):
         fleet.send_report("box-0", uptime_s, boot_id=boot_id)
-    assert (await read_metrics(client))["mirabel_fleet_offered_total", "hazards"] == 10 * 15
+    assert (await read_metrics(client))["mirabel_fleet_offered_total", "hazards"] == 10 * 16
 
 
 def test_report_of_a_canary_with_another_task_counts_for_the_known_tasks(fleet):
@@ -255,3 +255,15 @@ def test_each_boot_is_compared_with_its_own_label_count(fleet):
         fleet.send_report("box-0", uptime_s, boot_id=boot_id, fields=fields)
     (error,) = fleet.monitor.live_errors.list_errors(fleet.monitor.task_names)
     assert error.labelled["crowding"] == 300
+
+
+@pytest.mark.parametrize("is_known", [True, False])
+def test_first_report_of_a_new_boot_counts_from_zero(fleet, is_known):
+    if is_known:
+        fleet.send_report("box-0", 10)  # this boot began before the replica did
+    else:
+        fleet.now_s += 700
+    for _ in range(2):
+        fleet.send_report("box-0", 600, boot_id=2, refused=(12_000, 0))
+    totals = fleet.monitor.telemetry.get_totals()
+    assert (totals.offered.tolist(), totals.refused.tolist()) == ([12_000, 6000], [12_000, 0])

@@ -34,7 +34,7 @@ from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
-from mirabel.wire.boxes import Directive, EarlierModelCounts, Report
+from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import create_session, order_replicas
 from mirabel.wire.fleet import compute_settings_checksums
 
@@ -140,7 +140,7 @@ class Agent:
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state
-        swap, model_labelled, model_wrong = state.read_live_error()
+        swap = state.list_swaps()[-1]
         return Report(
             self._context.config.id,
             demand,
@@ -151,20 +151,12 @@ class Agent:
             self._machine.last_result.code,
             serving_variant=swap.variant,
             late_count=state.late_count[0],
-            model_labelled=model_labelled,
-            model_wrong=model_wrong,
             software_version=__version__,
             settings_checksums=self._settings_checksums,
             model_format=NEWEST_FORMAT,
             has_version_floor=self._context.config.version_floor_file is not None,
             drift=self._drift.create_status(time.monotonic()),
             hang_age_s=state.get_hang_age_s(),
-            earlier_counts=tuple(
-                EarlierModelCounts(
-                    *item.key, item.generation, tuple(item.labelled), tuple(item.wrong)
-                )
-                for item in state.list_earlier_counts(swap)
-            ),
         )
 
     def _accept_directive(self, directive: Directive, request_time_s: float) -> bool:

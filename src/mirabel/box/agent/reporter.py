@@ -12,7 +12,8 @@ from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.witness import WitnessStore
-from mirabel.common.errors import InputError
+from mirabel.box.live_counts import LiveCountLedger
+from mirabel.common.errors import InputError, OperationError
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import (
     PollPlanner,
@@ -50,6 +51,8 @@ class Reporter:
         self._planner = ReportPlanner(period_s)
         self._polls = PollPlanner(period_s, random.random)
         self._witnesses = WitnessStore(context.config.data_dir, context.disk)
+        state = context.shared_state
+        self._live_counts = LiveCountLedger(state.live_counters, state.live_count_ledger)
         self._signal = Signal()
         self._failures = FailureLog("report")
         self._reported_round = 0  # `upload_round` of the last report
@@ -79,7 +82,8 @@ class Reporter:
 
     async def _send_report(self) -> None:
         client = self._context.client
-        report = self._witnesses.attach_witness(self._create_report(self._demand))
+        report = self._live_counts.attach_counts(self._create_report(self._demand))
+        report = self._witnesses.attach_witness(report)
         self._reported_round = report.upload_round
         request_time_s = time.monotonic()
         try:
@@ -93,7 +97,7 @@ class Reporter:
             client.fail_over_from(client.current_url)
             await asyncio.sleep(REFUSAL_INTERVAL_COUNT * self._interval_s)
             # After `mirabel enroll`, the operator replaces the file. No restart is needed.
-            with contextlib.suppress(InputError):
+            with contextlib.suppress(InputError, OperationError):
                 client.credential = read_credential(self._context.config.credential_file)
             return
         self._failures.record_success()
@@ -102,6 +106,8 @@ class Reporter:
         if not is_current or remaining_s < -self._overdue_s:
             # The replica may be cut off from the others.
             client.fail_over_from(client.current_url)
+        else:
+            self._live_counts.record_acknowledgement()
         self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())
         if await self._witnesses.observe_directive(directive):
             self._signal.notify()

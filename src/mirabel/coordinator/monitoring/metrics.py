@@ -152,11 +152,14 @@ class FleetCollector(Collector):
 
     def _collect_live_errors(self) -> Iterator[Metric]:
         monitor = self._monitor
-        version = monitor.get_version()
         errors = [
-            (period, monitor.live_errors.get_error(number, variant, monitor.known_task_names))
-            for period, number in (("current", version), ("previous", version - 1))
+            item
             for variant in range(VARIANT_COUNT_MAX + 1)
+            for item in zip(
+                ("current", "previous"),
+                monitor.live_errors.compare_with_baseline(variant, monitor.known_task_names),
+                strict=True,
+            )
         ]
         if canaries := monitor.list_canaries():
             errors += [

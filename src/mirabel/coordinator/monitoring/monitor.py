@@ -77,7 +77,7 @@ class FleetMonitor:
         self.entries = entries  # the registry's cache
         self.task_names = fleet.model.task_names
         self.known_task_names = self.task_names  # also of canaries and earlier versions
-        self.telemetry = FleetTelemetry(len(self.task_names), fleet.round_period_s)
+        self.telemetry = FleetTelemetry(len(self.task_names), fleet.round_period_s, clock())
         self.live_errors = LiveErrors()
         self.last_ready_s: float | None = None
         self._stopped_s: float | None = None  # when the previous process saved its reports
@@ -136,6 +136,7 @@ class FleetMonitor:
         if self.last_manifest is not None and manifest.round <= self.last_manifest.round:
             return
         self.last_manifest = manifest
+        self.live_errors.observe_manifest(manifest)
         if manifest.round >= self.first_round:
             self.round_counts[manifest.status] += 1
         if not is_ended_by_command(manifest):
@@ -185,6 +186,8 @@ class FleetMonitor:
         now_s = self.clock()
         if (own_status := self.get_status()) is not None and own_status.ready:
             self._record_readiness(now_s)
+            if own_status.fleet:
+                self.live_errors.observe_model(own_status.fleet.model)
             # The weights name the current version's tasks, to which a publish may have added.
             if own_status.task_weights and tuple(own_status.task_weights) != self.task_names:
                 self.task_names = tuple(own_status.task_weights)

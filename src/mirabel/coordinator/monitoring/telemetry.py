@@ -22,7 +22,6 @@ UNKNOWN_BOOT_ID = 2**63 - 1  # marks a report whose counters are no baseline for
 
 # A vector of counters has three for the box, then four for each task.
 _BOX_COUNTER_COUNT = 3
-_LATE_INDEX = 2
 _TASK_COUNTER_COUNT = 4
 
 Vector = NDArray[np.float64]
@@ -71,7 +70,8 @@ def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
 class FleetTelemetry:
     """Accepts reports that are late, repeated, reordered or lost."""
 
-    def __init__(self, task_count: int, round_period_s: float) -> None:
+    def __init__(self, task_count: int, round_period_s: float, started_s: float = math.inf) -> None:
+        self._started_s = started_s
         self.boxes: dict[str, BoxRecord] = {}
         # By box id and boot id. Boot ids have no order, and a report can arrive after a reboot.
         self._earlier_boots: dict[str, dict[int, BoxRecord]] = {}
@@ -137,10 +137,15 @@ class FleetTelemetry:
                 record.rates = increments / elapsed_s
             if report.late_count > previous.report.late_count:
                 record.last_late_s = now_s
-        elif previous and previous.report.demand.boot_id != UNKNOWN_BOOT_ID and report.late_count:
-            # The late requests of a new boot are new too.
-            self._totals[_LATE_INDEX] += min(report.late_count, COUNTER_INCREMENT_MAX)
-            record.last_late_s = now_s
+        elif now_s - demand.uptime_s >= self._started_s or (
+            previous and previous.report.demand.boot_id != UNKNOWN_BOOT_ID
+        ):
+            # The box booted after this replica started, or after its last report.
+            increments = counters.clip(0, COUNTER_INCREMENT_MAX)
+            self._totals += increments
+            record.rates = increments / max(demand.uptime_s, 1.0)
+            if report.late_count:
+                record.last_late_s = now_s
         if report.upload_result is not None:
             record.upload_results[report.upload_round] = report.upload_result
         self._store_record(record)
@@ -212,7 +217,7 @@ class FleetTelemetry:
         return dict(sorted(Counter(record.report.serving_version for record in records).items()))
 
     def get_totals(self) -> Usage:
-        """Return what the fleet has done since this replica first heard from each box."""
+        """Return what the fleet has done since this replica started, as far as it can tell."""
         return split_usage(self._totals)
 
     def sum_rates(self, records: Iterable[BoxRecord]) -> Usage:
