@@ -25,6 +25,7 @@ from mirabel.learning.datasets.images import (
     open_image,
     read_xmp_orientation,
 )
+from mirabel.learning.model.spec import FourthChannel
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
@@ -61,9 +62,12 @@ class _StrippedFile:
 class EncodedImages:
     """The files of one request."""
 
-    def __init__(self, input_shape: tuple[int, ...]) -> None:
+    def __init__(
+        self, input_shape: tuple[int, ...], fourth_channel: FourthChannel = "alpha"
+    ) -> None:
         self.decode_s = 0.0  # the predicted duration of `decode_rows` on the reference CPU
         self._input_shape = input_shape
+        self._fourth_channel = fourth_channel
         self._files: list[_StrippedFile] = []
 
     def add_file(self, content: bytes) -> None:
@@ -84,7 +88,7 @@ class EncodedImages:
             image = open_image(b"".join(file.parts), PIXEL_COUNT_MAX)
             if 2 <= (orientation := _read_orientation(file)) <= 8:
                 image.info["exif"] = _ORIENTATION_EXIF % orientation
-            rows.append(decode_image(image, self._input_shape).tobytes())
+            rows.append(decode_image(image, self._input_shape, self._fourth_channel).tobytes())
         return b"".join(rows)
 
 

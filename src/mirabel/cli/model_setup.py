@@ -22,7 +22,7 @@ from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model, PreparedModel
 from mirabel.learning.model.quality import Assessment
-from mirabel.learning.model.spec import ModelSpec, TaskKind, TaskSpec
+from mirabel.learning.model.spec import FourthChannel, ModelSpec, TaskKind, TaskSpec
 
 IMAGE_SIDE_MAX = 2048
 
@@ -45,7 +45,9 @@ class CreatedModel(NamedTuple):
 
 
 def parse_dataset_options(
-    task_texts: Sequence[str] | None, image_size: str | None
+    task_texts: Sequence[str] | None,
+    image_size: str | None,
+    fourth_channel: FourthChannel | None = None,
 ) -> DatasetOptions:
     task_kinds = {}
     for text in task_texts or ():
@@ -55,7 +57,9 @@ def parse_dataset_options(
             raise InputError(f"--task {text!r}: expected a kind among {', '.join(_KINDS)}")
         task_kinds[name] = _KINDS[kind]
     image_shape = None if image_size is None else _parse_image_size(image_size)
-    return DatasetOptions(image_shape=image_shape, task_kinds=task_kinds)
+    return DatasetOptions(
+        image_shape=image_shape, fourth_channel=fourth_channel, task_kinds=task_kinds
+    )
 
 
 def _parse_image_size(text: str) -> tuple[int, ...]:

@@ -44,6 +44,13 @@ ImageSizeOption = Annotated[
         help="What image files are resized to. Add x1 for grey. Default: 224.",
     ),
 ]
+FourthChannelOption = Annotated[
+    Literal["alpha", "data"] | None,
+    typer.Option(
+        "--fourth-channel",
+        help="What a fourth channel holds: transparency, or data such as a mask or a depth.",
+    ),
+]
 PrecisionOption = Annotated[
     Literal["auto", "fp32", "int8"] | None,
     typer.Option(

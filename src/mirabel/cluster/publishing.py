@@ -7,7 +7,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from mirabel.cluster.operator_client import REPLY_TIMEOUT_S, OperatorClient
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import encode_dataset
 from mirabel.learning.datasets.datasets import (
@@ -30,7 +30,7 @@ def publish_model(
         content = path.read_bytes()
         decode_tensors(content)
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+        raise create_read_error(error, f"{path}: {error.strerror}") from None
     except InvalidModelError as error:
         raise InputError(f"{path}: {error}") from None
     parse_tags([] if canary_tag is None else [canary_tag])
@@ -57,6 +57,7 @@ def replace_gate_data(
     spec = msgspec.json.decode(client.send_with_failover("GET", "/v1/architecture"), type=ModelSpec)
     options = DatasetOptions(
         image_shape=spec.input_shape,
+        fourth_channel=spec.get_fourth_channel() if spec.has_four_channels else None,
         task_kinds=task_kinds or {},
         known_tasks=spec.tasks,
         reads_only_known_tasks=True,

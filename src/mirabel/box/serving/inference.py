@@ -310,7 +310,7 @@ class InferenceEndpoint:
         return reply
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
-        images = EncodedImages(self._model.spec.input_shape)
+        images = EncodedImages(self._model.spec.input_shape, self._model.spec.get_fourth_channel())
         for index, file in enumerate(files):
             if index:
                 yield 0.0

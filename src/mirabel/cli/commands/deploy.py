@@ -44,6 +44,7 @@ def initialize_fleet(
     dataset: options.DatasetOption = None,
     tasks: options.TaskOption = None,
     image_size: options.ImageSizeOption = None,
+    fourth_channel: options.FourthChannelOption = None,
     validation: options.ValidationOption = None,
     model: options.ModelOption = None,
     weights: options.WeightsOption = None,
@@ -81,7 +82,7 @@ def initialize_fleet(
     fleet_options = FleetOptions(
         sources=ModelSources(
             dataset=dataset,
-            dataset_options=parse_dataset_options(tasks, image_size),
+            dataset_options=parse_dataset_options(tasks, image_size, fourth_channel),
             validation=validation,
             weights_file=weights,
             precision=precision,

@@ -36,6 +36,7 @@ def run_cluster(
     dataset: options.DatasetOption = None,
     tasks: options.TaskOption = None,
     image_size: options.ImageSizeOption = None,
+    fourth_channel: options.FourthChannelOption = None,
     validation: options.ValidationOption = None,
     model: options.ModelOption = None,
     weights: options.WeightsOption = None,
@@ -80,7 +81,7 @@ def run_cluster(
             fleet_options = FleetOptions(
                 sources=ModelSources(
                     dataset=dataset,
-                    dataset_options=parse_dataset_options(tasks, image_size),
+                    dataset_options=parse_dataset_options(tasks, image_size, fourth_channel),
                     validation=validation,
                     weights_file=weights,
                     precision=precision,

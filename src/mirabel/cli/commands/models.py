@@ -1,6 +1,7 @@
 """Commands that make model files and dataset files."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -20,6 +21,7 @@ def fit_model(
     dataset: options.DatasetOption = None,
     tasks: options.TaskOption = None,
     image_size: options.ImageSizeOption = None,
+    fourth_channel: options.FourthChannelOption = None,
     validation: options.ValidationOption = None,
     model: options.ModelOption = None,
     weights: options.WeightsOption = None,
@@ -31,7 +33,8 @@ def fit_model(
         bool,
         typer.Option(
             "--refit-heads",
-            help="Also replace the heads in --weights that --dataset has labels for.",
+            help="Also replace the heads in --weights that --dataset has labels for; with --task, "
+            "only those that it names.",
         ),
     ] = False,
     validation_output: Annotated[
@@ -60,7 +63,7 @@ def fit_model(
         options.check_output_file(path)
     sources = ModelSources(
         dataset=dataset,
-        dataset_options=parse_dataset_options(tasks, image_size),
+        dataset_options=parse_dataset_options(tasks, image_size, fourth_channel),
         validation=validation,
         weights_file=weights,
         precision=precision,
@@ -99,6 +102,7 @@ def convert_dataset(
     output_file: Annotated[Path, typer.Argument(metavar="FILE", help="The .npz file to write.")],
     tasks: options.TaskOption = None,
     image_size: options.ImageSizeOption = None,
+    fourth_channel: options.FourthChannelOption = None,
 ) -> None:
     """Decode a dataset of image files once, print what it holds, and write it as one file."""
     from mirabel.cli.model_setup import describe_dataset, parse_dataset_options
@@ -107,7 +111,8 @@ def convert_dataset(
     options.check_output_file(output_file)
     if output_file.suffix.lower() != ".npz":
         raise InputError(f"{output_file}: expected a name that ends in .npz")
-    spec, data = read_dataset(dataset, parse_dataset_options(tasks, image_size))
+    dataset_options = parse_dataset_options(tasks, image_size, fourth_channel)
+    spec, data = read_dataset(dataset, replace(dataset_options, requires_fourth_channel=True))
     print(*describe_dataset(dataset, spec, data), sep="\n")
     write_dataset(output_file, spec, data)
     print(f"Wrote {output_file}")

@@ -9,7 +9,7 @@ import tokenize
 import zipfile
 import zlib
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, get_args
 
 import msgspec
 import numpy as np
@@ -24,6 +24,7 @@ from mirabel.learning.model.spec import (
     MULTI_LABEL_CLASS_COUNT_MAX,
     NO_LABEL,
     TASK_COUNT_MAX,
+    FourthChannel,
     ModelSpec,
     TaskSpec,
 )
@@ -35,6 +36,7 @@ _FORMAT_VERSIONS = (1, 2)  # 2 adds counts, multi-label tasks and class names
 _PREFIXES_BY_KIND = {"classification": "labels", "count": "counts", "multi_label": "multilabels"}
 _KINDS_BY_PREFIX = {prefix: kind for kind, prefix in _PREFIXES_BY_KIND.items()}
 _NAMES_PREFIX = "classes"
+_FOURTH_CHANNEL_KEY = "fourth_channel"
 _INPUT_KEYS = ("images", "inputs")
 _DEFAULT_IMAGE_SHAPE = (28, 28)
 _CHANNEL_COUNTS = (3, 4)
@@ -76,6 +78,8 @@ def write_archive(file: BinaryIO, spec: ModelSpec, data: LabelledData) -> None:
         "format_version": np.array(1 if is_plain else 2),
         "images" if is_image and spec.input_name == "image" else "inputs": data.inputs,
     }
+    if spec.fourth_channel:
+        arrays[_FOURTH_CHANNEL_KEY] = np.array([spec.fourth_channel])
     for task, labels in zip(spec.tasks, data.labels, strict=True):
         if task.kind == "multi_label":
             bits = (labels[:, None] >> np.arange(task.class_count) & 1).astype(np.int8)
@@ -105,7 +109,7 @@ def _read_arrays(path: Path) -> dict[str, Array]:
 
 
 def _normalize_key(key: str) -> str:
-    if key.lower() in (*_INPUT_KEYS, "format_version"):
+    if key.lower() in (*_INPUT_KEYS, "format_version", _FOURTH_CHANNEL_KEY):
         return key.lower()
     prefix, separator, task_name = key.partition("_")
     if not separator or prefix.lower() not in (*_KINDS_BY_PREFIX, _NAMES_PREFIX):
@@ -126,7 +130,10 @@ def _read_array(archive: zipfile.ZipFile, member: zipfile.ZipInfo, key: str) -> 
         if "allow_pickle" in str(error):
             raise InputError(f"{key} holds Python objects; save it as a numeric array") from None
         raise InputError(f"{key} cannot be read: {error!r:.160}") from None
-    if key.startswith(_NAMES_PREFIX):
+    if key == _FOURTH_CHANNEL_KEY:
+        if array.size != 1 or array.item() not in get_args(FourthChannel):
+            raise InputError(f"{key} = {array.ravel()[:3]}, expected 'alpha' or 'data'")
+    elif key.startswith(_NAMES_PREFIX):
         if array.dtype.kind != "U" or array.ndim != 1:
             raise InputError(f"{key} is {array.dtype} {array.shape}, expected a list of strings")
     elif array.dtype.kind not in "biuf":
@@ -146,6 +153,7 @@ def _convert_arrays(arrays: dict[str, Array]) -> tuple[ModelSpec, LabelledData]:
     if inputs.ndim < 2 or inputs.size == 0:
         raise InputError(f"{input_key} has the shape {inputs.shape}, expected one row per example")
     inputs = _convert_images(inputs) if input_key == "images" else _convert_inputs(inputs)
+    fourth_channel = arrays.pop(_FOURTH_CHANNEL_KEY, None)
     names = {key: arrays.pop(key) for key in list(arrays) if key.startswith(_NAMES_PREFIX)}
     if not 1 <= len(arrays) <= TASK_COUNT_MAX:
         raise InputError(
@@ -167,6 +175,7 @@ def _convert_arrays(arrays: dict[str, Array]) -> tuple[ModelSpec, LabelledData]:
             input_name=input_key.removesuffix("s"),
             input_shape=inputs.shape[1:],
             input_datatype="UINT8" if inputs.dtype == np.uint8 else "FP32",
+            fourth_channel=msgspec.UNSET if fourth_channel is None else fourth_channel.item(),
         )
     except ValueError as error:
         raise InputError(str(error)) from None

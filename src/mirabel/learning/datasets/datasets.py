@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import open_replacement
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import read_array_dataset, write_archive
@@ -20,7 +20,7 @@ from mirabel.learning.datasets.image_datasets import TABLE_SUFFIXES, read_image_
 from mirabel.learning.datasets.label_columns import has_reordered_scalars
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.spec import NO_LABEL, ModelSpec, TaskKind, TaskSpec
+from mirabel.learning.model.spec import NO_LABEL, FourthChannel, ModelSpec, TaskKind, TaskSpec
 
 DEFAULT_IMAGE_SHAPE = (224, 224, 3)
 # Every training step computes the logits of all tasks.
@@ -32,6 +32,9 @@ class DatasetOptions:
     """How to read image files. An `.npz` archive states all of this itself."""
 
     image_shape: tuple[int, ...] | None = None
+    # What the user or the model states. An archive that states another meaning is refused.
+    fourth_channel: FourthChannel | None = None
+    requires_fourth_channel: bool = False  # refuse four channels whose meaning nothing states
     # The columns to read. Without any, every column is a classification task.
     task_kinds: Mapping[str, TaskKind] = field(default_factory=dict)
     known_tasks: tuple[TaskSpec, ...] = ()  # their columns are read too, as their kinds
@@ -47,13 +50,16 @@ def read_dataset(
     options = options or DatasetOptions()
     try:
         if has_image_files(path):
+            shape = options.image_shape or DEFAULT_IMAGE_SHAPE
+            fourth_channel = _choose_fourth_channel(options, shape[2:] == (4,), None)
             spec, data = read_image_dataset(
                 path,
-                options.image_shape or DEFAULT_IMAGE_SHAPE,
+                shape,
                 options.task_kinds,
                 options.known_tasks,
                 reads_other_columns=not (options.task_kinds or options.reads_only_known_tasks),
                 directory_task_name=options.directory_task_name,
+                fourth_channel=fourth_channel or "alpha",
             )
         elif path.suffix.lower() in (".xlsx", ".xls", ".ods"):
             raise InputError("a spreadsheet is not read; save it as a UTF-8 CSV file")
@@ -61,6 +67,9 @@ def read_dataset(
             raise InputError("--task selects columns of a CSV file; an .npz file names its tasks")
         else:
             spec, data = read_array_dataset(path)
+            fourth_channel = _choose_fourth_channel(
+                options, spec.has_four_channels, spec.fourth_channel or None
+            )
             for task, labels in zip(spec.tasks, data.labels, strict=True):
                 is_optional = options.reads_only_known_tasks or _find_task(
                     task.name, options.known_tasks
@@ -74,6 +83,8 @@ def read_dataset(
                 f"inputs are {spec.input_datatype} {list(spec.input_shape)}, "
                 f"expected the shape {list(options.image_shape or ())}"
             )
+        if fourth_channel:
+            spec = msgspec.structs.replace(spec, fourth_channel=fourth_channel)
         if not options.is_stored:
             _check_known_tasks(options, spec, data)
         if (class_count := sum(task.class_count for task in spec.tasks)) > TOTAL_CLASS_COUNT_MAX:
@@ -81,7 +92,7 @@ def read_dataset(
                 f"the tasks have {class_count} classes in all, the limit is {TOTAL_CLASS_COUNT_MAX}"
             )
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror or error}") from None
+        raise create_read_error(error, f"{path}: {error.strerror or error}") from None
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
     return spec, data
@@ -98,6 +109,7 @@ def read_dataset_for_model(
     required_tasks = required_tasks or spec.tasks
     options = DatasetOptions(
         image_shape=spec.input_shape,
+        fourth_channel=spec.get_fourth_channel() if spec.has_four_channels else None,
         known_tasks=spec.tasks,
         reads_only_known_tasks=True,
         directory_task_name=required_tasks[0].name if len(required_tasks) == 1 else None,
@@ -169,6 +181,24 @@ def align_labels(
                 _convert_labels(task, file_task, data.labels[file_tasks.index(file_task)])
             )
     return LabelledData(data.inputs, tuple(labels))
+
+
+def _choose_fourth_channel(
+    options: DatasetOptions, has_four_channels: bool, stated_in_file: FourthChannel | None
+) -> FourthChannel | None:
+    expected = options.fourth_channel
+    if expected and not has_four_channels:
+        raise InputError(
+            f"fourth_channel = {expected!r} needs UINT8 inputs of shape [height, width, 4]"
+        )
+    if expected and stated_in_file not in (None, expected):
+        raise InputError(f"fourth_channel = {stated_in_file!r}, expected {expected!r}")
+    if has_four_channels and options.requires_fourth_channel and not (expected or stated_in_file):
+        raise InputError(
+            "the fourth channel could be transparency, or data such as a mask or a depth, and "
+            "resizing treats them differently; pass --fourth-channel alpha or --fourth-channel data"
+        )
+    return expected or stated_in_file
 
 
 def _check_known_tasks(options: DatasetOptions, spec: ModelSpec, data: LabelledData) -> None:

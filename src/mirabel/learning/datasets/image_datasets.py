@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from mirabel.common.cores import count_available_cores
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.progress import print_step, report_progress
 from mirabel.learning.datasets.array_datasets import DATASET_BYTES_MAX
 from mirabel.learning.datasets.image_files import (
@@ -28,7 +28,7 @@ from mirabel.learning.datasets.label_columns import convert_columns
 from mirabel.learning.datasets.label_tables import LabelTable, normalize_task_name, read_label_table
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.spec import NO_LABEL, ModelSpec, TaskKind, TaskSpec
+from mirabel.learning.model.spec import NO_LABEL, FourthChannel, ModelSpec, TaskKind, TaskSpec
 
 IMAGE_FILE_BYTES_MAX = 64 << 20
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
@@ -44,6 +44,7 @@ def read_image_dataset(
     known_tasks: Sequence[TaskSpec],
     reads_other_columns: bool,
     directory_task_name: str | None,
+    fourth_channel: FourthChannel,
 ) -> tuple[ModelSpec, LabelledData]:
     """Read the columns in `task_kinds`, those of `known_tasks` that exist, and perhaps the rest."""
     if not is_image_shape(input_shape):
@@ -66,7 +67,7 @@ def read_image_dataset(
         print_step(f"{path}: the columns {', '.join(ignored)[:200]} are not read")
     files = locate_images(directory, table)
     files, labels = _merge_repeated_images(table, files, tasks, labels)
-    inputs = _decode_files(files, input_shape)
+    inputs = _decode_files(files, input_shape, fourth_channel)
     return ModelSpec(tasks, input_shape=input_shape), LabelledData(inputs, labels)
 
 
@@ -117,7 +118,9 @@ def _merge_repeated_images(
     return list(first_rows), tuple(column[rows] for column in labels)
 
 
-def _decode_files(files: list[Path], input_shape: tuple[int, ...]) -> Array:
+def _decode_files(
+    files: list[Path], input_shape: tuple[int, ...], fourth_channel: FourthChannel
+) -> Array:
     if (byte_count := len(files) * math.prod(input_shape)) > DATASET_BYTES_MAX:
         raise InputError(
             f"{len(files)} images of shape {list(input_shape)} take {byte_count} bytes, and the "
@@ -132,11 +135,11 @@ def _decode_files(files: list[Path], input_shape: tuple[int, ...]) -> Array:
                 raise InputError(f"the file exceeds the limit of {IMAGE_FILE_BYTES_MAX} bytes")
             image = open_image(files[row].read_bytes(), formats=DATASET_FORMATS)
             is_deep = has_deep_pixels(image)
-            inputs[row] = decode_image(image, input_shape, allows_14_bits=True)
+            inputs[row] = decode_image(image, input_shape, fourth_channel, allows_14_bits=True)
             if is_deep:
                 deep_peaks.append(int(np.atleast_3d(inputs[row])[..., :3].max()))
         except (InputError, OSError) as error:
-            raise InputError(f"{str(files[row])!r}: {error}") from None
+            raise create_read_error(error, f"{str(files[row])!r}: {error}") from None
 
     with (
         report_progress("Reading images", len(files)) as advance,

@@ -14,6 +14,7 @@ from mirabel.common.errors import InputError
 from mirabel.learning.datasets.jpeg import decode_jpeg
 from mirabel.learning.datasets.png import verify_pixel_chunks, verify_row_count
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.spec import FourthChannel
 
 IMAGE_PIXEL_COUNT_MAX = 64_000_000
 
@@ -70,6 +71,7 @@ def read_xmp_orientation(xmp: bytes) -> int:
 def decode_image(
     content: bytes | memoryview | Image.Image,
     input_shape: tuple[int, ...],
+    fourth_channel: FourthChannel = "alpha",
     *,
     allows_14_bits: bool = False,
 ) -> Array:
@@ -82,6 +84,10 @@ def decode_image(
     image = content if isinstance(content, Image.Image) else open_image(content)
     height, width = input_shape[:2]
     mode = _MODES_BY_CHANNELS[input_shape[2:]]
+    if fourth_channel == "data" and not image.has_transparency_data:
+        raise InputError(
+            f"the image's mode is {image.mode}, expected RGBA: the model's fourth channel is data"
+        )
     try:
         if isinstance(image, JpegImageFile):
             image = decode_jpeg(image, input_shape, mode)
@@ -100,12 +106,21 @@ def decode_image(
             image = _reduce_bit_depth(image, 1 << (12 if allows_14_bits else 14))
         if image.mode != mode:
             image = image.convert(mode)
-        image = image.resize((width, height), Image.Resampling.BILINEAR, reducing_gap=2.0)
+        if fourth_channel == "data":  # Pillow would multiply the colours by it
+            image = Image.merge(
+                mode, [_resize_image(band, width, height) for band in image.split()]
+            )
+        else:
+            image = _resize_image(image, width, height)
     except InputError:
         raise
     except Exception as error:  # Pillow documents only some of what a damaged file raises
         raise InputError(f"the image cannot be decoded: {error}") from None
     return np.asarray(image).reshape(input_shape)
+
+
+def _resize_image(image: Image.Image, width: int, height: int) -> Image.Image:
+    return image.resize((width, height), Image.Resampling.BILINEAR, reducing_gap=2.0)
 
 
 def _load_png(image: PngImageFile) -> None:

@@ -18,6 +18,7 @@ from mirabel.learning.datasets.datasets import (
     read_dataset,
     read_dataset_for_model,
 )
+from mirabel.learning.datasets.label_tables import normalize_task_name
 from mirabel.learning.fitting.checkpoints import (
     Checkpoint,
     convert_tensor,
@@ -59,7 +60,7 @@ class ModelSources:
     weights_file: Path | None = None
     factory: str | None = None
     seed: int = 1
-    refits_heads: bool = False  # of every task that `dataset` has labels for
+    refits_heads: bool = False  # of every selected task that `dataset` has labels for
     force: bool = False  # accept a model with the defects of `fitting.acceptance`
     training_step_count: int | None = None  # the most, without `weights_file`
     # None keeps a precision that was chosen for `weights_file`, and is "auto" otherwise.
@@ -102,7 +103,7 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
     heads = _select_kept_heads(model, *previous) if previous else {}
     if sources.refits_heads and data is not None:
         for index, name in enumerate(model.spec.task_names):
-            if len(data.get_labelled_rows(index)):
+            if len(data.get_labelled_rows(index)) and _is_selected(name, sources.dataset_options):
                 heads.pop(name, None)
     training, validation = data, None
     if sources.validation is not None:
@@ -192,7 +193,7 @@ def _read_spec_and_data(
     sources: ModelSources, checkpoint: Checkpoint | None
 ) -> tuple[ModelSpec, LabelledData | None]:
     description = checkpoint.description if checkpoint else None
-    options = sources.dataset_options
+    options = replace(sources.dataset_options, requires_fourth_channel=description is None)
     if description is not None:
         image_shape = options.image_shape or (description.input and description.input.shape)
         first_dataset = sources.dataset or sources.validation
@@ -202,6 +203,13 @@ def _read_spec_and_data(
                 "--image-size with which the model was made"
             )
         options = replace(options, known_tasks=description.tasks, image_shape=image_shape)
+        if description.input and (description.input.datatype, description.input.shape[2:]) == (
+            "UINT8",
+            (4,),
+        ):
+            options = replace(
+                options, fourth_channel=options.fourth_channel or description.fourth_channel
+            )
     if sources.dataset is not None:
         spec, data = read_dataset(sources.dataset, options)
         try:
@@ -213,9 +221,10 @@ def _read_spec_and_data(
                         f"{sources.weights_file}"
                     )
                 spec = msgspec.structs.replace(spec, input_name=name)
-            tasks = append_tasks(options.known_tasks, spec.tasks)
+            selected = [task for task in spec.tasks if _is_selected(task.name, options)]
+            tasks = append_tasks(options.known_tasks, selected)
             data = align_labels(tasks, spec.tasks, data)
-            return msgspec.convert(msgspec.structs.asdict(spec) | {"tasks": tasks}, ModelSpec), data
+            return msgspec.convert(msgspec.to_builtins(spec) | {"tasks": tasks}, ModelSpec), data
         except (InputError, msgspec.ValidationError) as error:
             raise InputError(f"{sources.dataset}: {error}") from None
     if description is None:
@@ -228,7 +237,20 @@ def _read_spec_and_data(
         options = replace(options, directory_task_name=description.tasks[0].name)
         spec, _ = read_dataset(sources.validation, replace(options, reads_only_known_tasks=True))
     input_shape = options.image_shape or spec.input_shape
-    return msgspec.structs.replace(spec, tasks=description.tasks, input_shape=input_shape), None
+    spec = msgspec.structs.replace(spec, tasks=description.tasks, input_shape=input_shape)
+    try:
+        return msgspec.structs.replace(
+            spec, fourth_channel=options.fourth_channel or spec.fourth_channel
+        ), None
+    except ValueError as error:
+        raise InputError(str(error)) from None
+
+
+def _is_selected(task_name: str, options: DatasetOptions) -> bool:
+    """The labels of a task that `--task` omits only measure the model, and change no head."""
+    return not options.task_kinds or task_name.lower() in map(
+        normalize_task_name, options.task_kinds
+    )
 
 
 def _import_previous(

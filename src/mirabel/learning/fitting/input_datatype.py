@@ -103,7 +103,9 @@ def _measure_other_datatype(
         conversions = [
             np.rint(scale * data.inputs).clip(0, 255).astype(np.uint8) for scale in scales
         ]
-    spec = msgspec.structs.replace(model.spec, input_datatype="FP32" if is_uint8 else "UINT8")
+    spec = msgspec.structs.replace(
+        model.spec, input_datatype="FP32" if is_uint8 else "UINT8", fourth_channel=msgspec.UNSET
+    )
     try:
         prepared = load_model(spec).prepare(weights)
         return [

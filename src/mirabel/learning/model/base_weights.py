@@ -7,6 +7,7 @@ the base file's digest, so its own digest covers both. See journal/shared-base-w
 from collections.abc import Callable
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
@@ -51,6 +52,8 @@ def export_model(content: bytes, read_base: Callable[[str], bytes]) -> bytes:
         del weights[model_files.BASE_DIGEST]
     name, shape, datatype = description.input
     spec = ModelSpec(description.tasks, input_name=name, input_shape=shape, input_datatype=datatype)
+    if description.fourth_channel == "data":
+        spec = msgspec.structs.replace(spec, fourth_channel="data")
     return model_files.encode_model(
         spec, fold_scales(description.anchoring, weights), states_input=True
     )

@@ -252,6 +252,11 @@ class Model(TaskHeads):
                     f"it is for inputs of {datatype} {list(shape)}, expected "
                     f"{self.spec.input_datatype} {list(self.spec.input_shape)}"
                 )
+            if actual.fourth_channel != expected.fourth_channel:
+                raise InvalidModelError(
+                    f"its fourth channel is {actual.fourth_channel}, "
+                    f"expected {expected.fourth_channel}"
+                )
             weights = model_files.decode_tensors(buffer)
             if (base_digest := model_files.get_base_digest(weights)) is not None:
                 if read_base is None:

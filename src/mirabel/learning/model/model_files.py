@@ -20,7 +20,7 @@ from mirabel.common.files import Bytes
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
 from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
 from mirabel.learning.model.scales import Anchoring
-from mirabel.learning.model.spec import ModelSpec, Tasks, TaskSpec
+from mirabel.learning.model.spec import FourthChannel, ModelSpec, Tasks, TaskSpec
 
 NEWEST_FORMAT = 3
 HEADER_BYTES_MAX = 64 << 20
@@ -65,6 +65,7 @@ class ModelDescription(NamedTuple):
     tasks: tuple[TaskSpec, ...]
     input: InputType | None  # format 1 need not state it
     anchoring: Anchoring | None = None
+    fourth_channel: FourthChannel = "alpha"
 
 
 class _Format1(msgspec.Struct, tag_field="format", tag=1, omit_defaults=True):
@@ -72,12 +73,13 @@ class _Format1(msgspec.Struct, tag_field="format", tag=1, omit_defaults=True):
     input: InputType | None = None
 
 
-class _Format2(msgspec.Struct, tag_field="format", tag=2):
+class _Format2(msgspec.Struct, tag_field="format", tag=2, omit_defaults=True, kw_only=True):
     tasks: Tasks
     input: InputType
+    fourth_channel: FourthChannel = "alpha"
 
 
-class _Format3(_Format2, tag=3):
+class _Format3(_Format2, tag=3, kw_only=True):
     anchoring: Anchoring
 
 
@@ -90,11 +92,12 @@ class _TensorEntry(msgspec.Struct):
 def describe_model(spec: ModelSpec, anchoring: Anchoring | None = None) -> ModelDescription:
     """Return what a file says of `spec`. A task's importance is a setting of the fleet."""
     tasks = tuple(msgspec.structs.replace(task, importance=1.0) for task in spec.tasks)
-    if anchoring is None and all(
+    fourth_channel = spec.get_fourth_channel()
+    if (anchoring, fourth_channel) == (None, "alpha") and all(
         task.class_count > 1 and task == TaskSpec(task.name, task.class_count) for task in tasks
     ):
         return ModelDescription(tasks, None)
-    return ModelDescription(tasks, get_input_type(spec), anchoring)
+    return ModelDescription(tasks, get_input_type(spec), anchoring, fourth_channel)
 
 
 def get_input_type(spec: ModelSpec) -> InputType:
@@ -110,14 +113,16 @@ def encode_model(
     states_input: bool = False,
 ) -> bytes:
     """Without `metadata`, equal specs and weights give equal bytes."""
-    tasks, input_type, _ = describe_model(spec, anchoring)
+    tasks, input_type, _, channel = describe_model(spec, anchoring)
     description: _Format1 | _Format2 = _Format1(
         {task.name: task.class_count for task in tasks},
         get_input_type(spec) if states_input else None,
     )
     if input_type is not None:
         description = (
-            _Format3(tasks, input_type, anchoring) if anchoring else _Format2(tasks, input_type)
+            _Format3(tasks=tasks, input=input_type, fourth_channel=channel, anchoring=anchoring)
+            if anchoring
+            else _Format2(tasks=tasks, input=input_type, fourth_channel=channel)
         )
     # safetensors writes metadata keys in hash order, so a version has only one.
     return safetensors.numpy.save(
@@ -146,7 +151,9 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
             if len({task.name for task in description.tasks}) < len(description.tasks):
                 raise InvalidModelError("the metadata names a task twice")
             anchoring = description.anchoring if isinstance(description, _Format3) else None
-            return ModelDescription(description.tasks, description.input, anchoring)
+            return ModelDescription(
+                description.tasks, description.input, anchoring, description.fourth_channel
+            )
         tasks = [{"name": name, "class_count": count} for name, count in description.tasks.items()]
         return ModelDescription(msgspec.convert(tasks, Tasks), description.input)
     except (msgspec.DecodeError, RecursionError) as error:

@@ -25,6 +25,8 @@ CLASS_NAME_LENGTH_MAX = 128
 NO_LABEL = -1
 
 TaskKind = Literal["classification", "count", "multi_label"]
+# Resizing weights the colours by "alpha". "data", such as a mask or a depth, is resized alone.
+FourthChannel = Literal["alpha", "data"]
 ClassName = Annotated[str, msgspec.Meta(min_length=1, max_length=CLASS_NAME_LENGTH_MAX)]
 
 _INVISIBLE_CHARACTERS = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060\ufeff"))
@@ -185,10 +187,24 @@ class ModelSpec(Settings, frozen=True):
     input_name: Identifier = "image"
     input_shape: tuple[PositiveInt, ...] = (28, 28)
     input_datatype: Literal["UINT8", "FP32"] = "UINT8"
+    # Unset means "alpha", and is not encoded, since a node of 0.4.0 refuses the key.
+    fourth_channel: FourthChannel | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if len(set(self.task_names)) != len(self.tasks):
             raise ValueError(f"task names must be unique, got {self.task_names}")
+        if self.fourth_channel and not self.has_four_channels:
+            raise ValueError(
+                f"fourth_channel = {self.fourth_channel!r} needs a UINT8 input of shape [height, "
+                f"width, 4], got {self.input_datatype} {list(self.input_shape)}"
+            )
+
+    @property
+    def has_four_channels(self) -> bool:
+        return self.input_datatype == "UINT8" and self.input_shape[2:] == (4,)
+
+    def get_fourth_channel(self) -> FourthChannel:
+        return self.fourth_channel or "alpha"
 
     @property
     def input_bytes(self) -> int:
