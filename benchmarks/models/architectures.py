@@ -140,9 +140,11 @@ def send_labels_until_commit(url):
     while time.monotonic() < deadline_s:
         index += 1
         frames, labels = draw_frames(1, 1000 + index)
-        if send_frames(url, frames, str(index)).get_response()["model_version"] != "1":
+        reply = send_frames(url, frames, str(index)).get_response()
+        if reply["model_version"] != "1":
             return
-        entry = {"id": str(index), "task": "colour", "label": int(labels[0])}
+        token = reply["parameters"]["label_token"]
+        entry = {"token": token, "task": "colour", "label": int(labels[0])}
         urllib.request.urlopen(f"{url}/v1/labels", json.dumps({"labels": [entry]}).encode()).close()
         time.sleep(0.1)
     raise RuntimeError(f"no version was committed in {ROUND_TIMEOUT_S} s")

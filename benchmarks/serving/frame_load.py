@@ -3,8 +3,8 @@
 import asyncio
 import collections
 import json
-import secrets
 import time
+import uuid
 
 import numpy as np
 
@@ -41,7 +41,7 @@ class FrameLoad:
         return collections.Counter(outcomes[warm_up_count:])
 
     async def _send_frame(self, index, due_s):
-        frame_index, request_id = index % len(self.tensors), secrets.token_hex(8)
+        frame_index, request_id = index % len(self.tensors), str(uuid.uuid4())
         tensor, content = self.tensors[frame_index]
         tensor = tensor | {"parameters": {"binary_data_size": len(content)}}
         text = json.dumps({"id": request_id, "inputs": [tensor]}).encode()

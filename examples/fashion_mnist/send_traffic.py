@@ -8,7 +8,6 @@ import json
 import time
 import urllib.error
 import urllib.request
-import uuid
 from pathlib import Path
 
 import numpy as np
@@ -26,13 +25,13 @@ def post_json(url: str, document: dict) -> dict:
         return json.load(response)
 
 
-def classify_images(box_url: str, request_id: str, images: np.ndarray) -> tuple[int, list[int]]:
-    """Return the model version that answered, and its label for each image."""
+def classify_images(box_url: str, request_id: str, images: np.ndarray) -> tuple[int, list, str]:
+    """Return the model version that answered, its label for each image, and the label token."""
     tensor = {"name": "image", "datatype": "UINT8", "shape": images.shape}
     request = {"id": request_id, "inputs": [tensor | {"data": images.ravel().tolist()}]}
     reply = post_json(f"{box_url}/v2/models/{TASK}/infer", request)
     outputs = {output["name"]: output["data"] for output in reply["outputs"]}
-    return int(reply["model_version"]), outputs["label"]
+    return int(reply["model_version"]), outputs["label"], reply["parameters"]["label_token"]
 
 
 def post_label(box_url: str, label: dict) -> bool:
@@ -64,15 +63,15 @@ def main() -> None:
         if time.monotonic() > end_s:
             break
         time.sleep(REQUEST_INTERVAL_S)
-        url, request_id = boxes[index % len(boxes)]["url"], str(uuid.uuid4())
+        url, request_id = boxes[index % len(boxes)]["url"], f"request-{index}"
         rows = slice(index * ROWS_PER_REQUEST, (index + 1) * ROWS_PER_REQUEST)
         try:
-            version, answers = classify_images(url, request_id, images[rows])
+            version, answers, token = classify_images(url, request_id, images[rows])
         except urllib.error.HTTPError as error:
             print(f"{request_id}: status {error.code}: {error.read().decode()}")
             continue
         results_by_version.setdefault(version, []).extend(labels[rows] == answers)
-        label = {"id": request_id, "label": labels[rows].tolist()}
+        label = {"token": token, "label": labels[rows].tolist()}
         if not post_label(url, label):
             print(f"{request_id}: the box did not confirm the label")
 

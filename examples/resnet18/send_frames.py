@@ -102,7 +102,8 @@ def run_camera(
         newest_version = max(version, newest_version)
         if generator.random() >= arguments.label_fraction:
             continue
-        entries = [{"id": frame_id, "task": task, "label": labels[task]} for task in checks]
+        token = reply["parameters"]["label_token"]
+        entries = [{"token": token, "task": task, "label": labels[task]} for task in checks]
         if not post_labels(box["url"], entries):
             with lock:
                 outcomes["with labels not taken"] += 1

@@ -95,11 +95,14 @@ class BoxProcess:
             return response.status, await response.json(content_type=None)
 
     async def send_labels(self, count, request_id="labelled"):
-        status, _ = await self.infer(create_images(count), id=request_id)
+        status, reply = await self.infer(create_images(count), id=request_id)
         assert status == 200
-        body = {"labels": [{"id": request_id, "label": [index % 5 for index in range(count)]}]}
+        assert (await self.post_label(reply, [index % 5 for index in range(count)]))["unknown"] == 0
+
+    async def post_label(self, answer, label):
+        body = {"labels": [{"token": answer["parameters"]["label_token"], "label": label}]}
         async with self.session.post("/v1/labels", json=body) as response:
-            assert (await response.json(content_type=None))["unknown"] == 0
+            return await response.json(content_type=None)
 
     def count_logged_labels(self):
         records = LabelLogReader(self.config.data_dir).read_records()
@@ -179,8 +182,7 @@ async def test_box_switches_to_the_variant_that_fits_its_labels_and_trains_it(bo
         images = create_images(8, seed)
         expected = MODEL.predict(weights, images, np.zeros(8, int)).probabilities
         _, reply = await box.infer(images, id=str(seed))
-        body = {"labels": [{"id": str(seed), "label": expected.argmax(axis=1).tolist()}]}
-        await box.session.post("/v1/labels", json=body)
+        await box.post_label(reply, expected.argmax(axis=1).tolist())
         await asyncio.sleep(0.05)
         return reply, expected
 
@@ -210,11 +212,11 @@ async def test_adapted_answers_say_so_and_never_wait_for_the_trainer(box, fleet)
     box.config = msgspec.structs.replace(box.config, fleet=settings)
     await box.start()
     images = create_images(32)
-    request_ids = []
+    replies = []
 
     async def request_labels():
-        request_ids.append(str(len(request_ids)))
-        _, reply = await box.infer(images, id=request_ids[-1])
+        _, reply = await box.infer(images, id="frame")
+        replies.append(reply)
         labels = next(output["data"] for output in reply["outputs"] if output["name"] == "label")
         return int(reply["model_version"]), reply["parameters"].get("adapted"), labels
 
@@ -224,8 +226,7 @@ async def test_adapted_answers_say_so_and_never_wait_for_the_trainer(box, fleet)
     expected = (1, True, [rare_label] * 32)
     async with asyncio.timeout(20):
         while await request_labels() != expected:
-            body = {"labels": [{"id": request_ids[-1], "label": expected[2]}]}
-            await box.session.post("/v1/labels", json=body)
+            await box.post_label(replies[-1], expected[2])
             await asyncio.sleep(0.1)
 
     os.kill(box.pids["trainer"], signal.SIGSTOP)
@@ -244,8 +245,9 @@ async def test_published_task_is_served_and_trained_until_a_rollback(box, fleet)
     fleet.add_version(fleet.add_file(larger.serialize(larger.initialize_weights(2))))
     await wait_until_async(lambda: fleet.reports[-1].serving_version == 2)
     path, body = "/v2/models/passengers/infer", create_json_body(create_images(20), id="new")
-    assert (await box.session.post(path, json=body)).status == 200
-    await box.session.post("/v1/labels", json={"labels": [{"id": "new", "label": [300] * 20}]})
+    response = await box.session.post(path, json=body)
+    assert response.status == 200
+    await box.post_label(await response.json(content_type=None), [300] * 20)
     assert (await collect_update(fleet, larger)).example_counts == (0, 0, 0, 20)
 
     fleet.add_version(fleet.pointers[0].digest)

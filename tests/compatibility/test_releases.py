@@ -109,6 +109,12 @@ def assert_same_answer(box_url, answer):
     return int(reply["model_version"])
 
 
+def declare_unique_request_ids(config_file):
+    text = config_file.read_text()
+    text += "" if "[server]\n" in text else "\n[server]\n"
+    config_file.write_text(text.replace("[server]\n", "[server]\nunique_request_ids = true\n"))
+
+
 def post_label(cluster, request_id):
     box = cluster.read_nodes().boxes[0]
     credential = cluster.layout.get_config_file(box.id).with_name("label-credential").read_text()
@@ -122,6 +128,8 @@ def post_label(cluster, request_id):
 
 def assert_fleet_resumes(root, name):
     expected = read_expected(root / name)
+    if "answers" in expected:  # its stored frame has no token
+        declare_unique_request_ids(root / name / "fleet/nodes/box-0000/config.toml")
     with LocalCluster(root / name / "fleet") as cluster:
         assert_history_and_credentials(cluster, expected)
         if "answers" in expected:

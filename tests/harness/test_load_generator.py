@@ -17,6 +17,7 @@ from mirabel.harness.history.events import ComputeSample, read_events
 from mirabel.harness.history.requests import STATUS_NO_REPLY, list_request_files
 from mirabel.harness.history.run import create_history
 from mirabel.harness.load.generator import _resolve_endpoint, compute_tick_ns, start_shards
+from mirabel.harness.load.messages import LabelEntry
 from mirabel.harness.load.schedule import Schedule
 from mirabel.harness.load.shard import Shard
 from mirabel.harness.results.summary import summarize_run
@@ -138,7 +139,7 @@ def test_unconfirmed_labels_are_posted_again(tmp_path, monkeypatch, replies, exp
     workload = create_workload(create_scenario(box_count=1), POOLS, tmp_path, RunClock())
     create_history(tmp_path, describe_run(workload, "dpp", 1))
     shard = Shard(workload, "load", {0: Mock()}, 0)
-    shard._queue_label(0, (1, "task", 2))
+    shard._queue_label(0, LabelEntry("task", 2, "token"))
     for second in range(100):
         shard._send_due_labels(time.monotonic_ns() + second * 10**9)
     shard._recorder.close(0)

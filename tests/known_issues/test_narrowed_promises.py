@@ -20,7 +20,6 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 from tests.box.serving.test_boot import is_listening
 from tests.box.serving.test_label_durability import LabelDisk, encode_label
-from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
 from tests.coordinator.test_round_timer import ScheduledNode, ScheduledUploads
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
@@ -33,17 +32,6 @@ from tests.support.serving import (
     run_server_process,
 )
 from tests.support.waiting import wait_until, wait_until_async
-
-
-@mark_known_issue("a time over 90 days past expiry_s is attributed to a wrong clock")
-def test_frames_of_a_box_that_was_off_for_100_days_have_expired(tmp_path):
-    clock = Clock()
-    open_store(tmp_path, clock).add_requests([create_request(0)])
-    clock.wall_s += 100 * 86_400
-    store = open_store(tmp_path, clock)
-    clock.advance(12 * 3600)
-    store.delete_segments()
-    assert list_kept_numbers(store, 1) == []
 
 
 @mark_known_issue("after a reboot, no trusted clock gives the duration of the outage")

@@ -136,7 +136,11 @@ def create_config(
     policy_overrides=None,
     **server,
 ):
-    """The native device gets a long deadline by default, so that its tests ignore timing."""
+    """The native device gets a long deadline by default, so that its tests ignore timing.
+
+    Unlike a deployed box, it lets a label name any id, unless `unique_request_ids` is False.
+    """
+    server.setdefault("unique_request_ids", True)
     return BoxConfig(
         id="box-0000",
         data_dir=directory,
@@ -201,6 +205,20 @@ class ServerProcess:
     def send_request(self, request):
         with contextlib.closing(Client(self.port)) as client:
             return client.send_request(request)
+
+    def request_token(self, images, path=INFER_PATH, request_id="frame"):
+        """Have `images` answered, and return the answer's label token."""
+        reply = self.send_request(encode_inference(images, path, id=request_id))
+        assert reply.status == 200
+        return reply.document["parameters"]["label_token"]
+
+    def post_labels(self, *entries):
+        """Return the reply's document."""
+        return self.send_request(encode_request("/v1/labels", {"labels": entries})).document
+
+    def stop(self):
+        os.kill(self.pid, signal.SIGTERM)
+        assert self.wait_for_exit() == 0
 
     def read_metrics(self):
         """Return each sample's value by its name and label values."""

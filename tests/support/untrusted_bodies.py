@@ -26,7 +26,7 @@ def create_untrusted_requests():
     """Return whole HTTP requests by name."""
     string_and_zeros = b'["%b"%b]' % (b"x" * 40_000, b",0" * 40_000)
     nested = repeat_element(b"[[[[]]]]")
-    labels = b'{"labels":%b}' % repeat_element(b'{"id":"a","label":0}')
+    labels = b'{"labels":%b}' % repeat_element(b'{"token":"a","label":0}')
     bodies = {
         "string_and_zeros": create_document(string_and_zeros),
         "string_and_zeros_in_shape": create_document(string_and_zeros, b"[52,28,28]"),

@@ -28,6 +28,7 @@ class Inference(Struct, gc=False):
     status: int = NO_REPLY
     error: str = ""
     echoed_id: str | None = None
+    label_token: str | None = None
     version: int = 0
     variant: int | None = None
     precision: str | None = None

@@ -101,6 +101,7 @@ def decode_reply(request: Inference, status: int, json_length: str | None, body:
     request.version = int(version) if isinstance(version, str) and version.isdecimal() else 0
     request.variant = reply.get("parameters", {}).get("model_variant")
     request.precision = reply.get("parameters", {}).get("precision")
+    request.label_token = reply.get("parameters", {}).get("label_token")
     outputs = {}
     for tensor in reply["outputs"]:
         dtype = {"INT64": "<i8", "FP32": "<f4"}[tensor["datatype"]]
@@ -272,7 +273,9 @@ class BoxClient:
         labels = []
         for request in requests:
             values = _DATASET[f"labels_{request.task}"][request.rows].tolist()
-            labels.append({"id": request.id, "label": values if len(values) > 1 else values[0]})
+            # A box of 0.4.0 issues no tokens.
+            name = {"token": request.label_token} if request.label_token else {"id": request.id}
+            labels.append(name | {"label": values if len(values) > 1 else values[0]})
         has_outcome, timeout_at_s = False, time.monotonic() + _LABEL_RETRY_TIMEOUT_S
         while True:
             posted_s = time.monotonic()

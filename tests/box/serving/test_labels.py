@@ -45,23 +45,6 @@ def test_label_for_an_id_of_several_tasks_needs_its_task(tmp_path, model_names):
         assert post_labels(server, ("frame", answers, "doors")).document["unknown"] == 1
 
 
-def test_repeated_id_whose_frames_are_all_gone_is_ambiguous(tmp_path):
-    options = {"stored_frames": {"sample_fraction": 1e-9}, "label_store_bytes_max": 1}
-    with run_server_process(tmp_path, **options) as server:
-        for image in create_images(2)[:, None]:
-            server.send_request(encode_inference(image, id="frame"))
-        assert post_labels(server, ("frame", 0)).document["ambiguous"] == 1
-
-
-def test_id_stays_ambiguous_when_one_of_its_answers_is_evicted(tmp_path):
-    with run_server_process(tmp_path, label_store_bytes_max=1500) as server:
-        for name in ("crowding", "doors"):
-            path = f"/v2/models/{name}/infer"
-            server.send_request(encode_inference(create_images(1), path, id="frame"))
-        reply = post_labels(server, ("frame", 0), ("frame", 0, "crowding"), ("frame", 0, "doors"))
-        assert reply.document == {"accepted": 1, "unknown": 1, "ambiguous": 1}
-
-
 @pytest.mark.parametrize(
     "options",
     [
@@ -186,17 +169,6 @@ def test_unlabelled_request_expires(tmp_path):
         server.send_request(encode_inference(create_images(1), id="a"))
         time.sleep(0.4)
         assert post_labels(server, ("a", 1)).document == {"accepted": 0, "unknown": 1}
-
-
-def test_id_that_repeats_long_after_its_eviction_is_ambiguous(tmp_path):
-    first, second = create_images(2)[:, None]
-    with run_server_process(tmp_path, label_store_bytes_max=20_000) as server:
-        client = server.connect()
-        for request_id in ("17", "gone", *(f"other-{index}" for index in range(200))):
-            client.send_request(encode_inference(first, id=request_id))
-        client.send_request(encode_inference(second, id="17"))
-        reply = post_labels(server, ("17", 1), ("gone", 1), ("other-199", 1))
-        assert reply.document == {"accepted": 1, "unknown": 1, "ambiguous": 1}
 
 
 @pytest.mark.parametrize("options", [{}, {"stored_frames": {}, "label_store_bytes_max": 1}])

@@ -1,6 +1,7 @@
 """Every kind of task, all tasks at once, and tasks that a later version appends or removes."""
 
 import json
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -138,7 +139,7 @@ def test_tasks_and_classes_follow_the_served_version(server, client):
     result = infer_images(client, "_all", IMAGES[:1], request_id="during")
     assert result.as_numpy("seats.probabilities").shape == (1, 7)
     assert result.as_numpy("doors.probabilities").shape == (1, 3)
-    assert result.get_response()["parameters"] == {"model_variant": 3}
+    assert result.get_response()["parameters"] == {"model_variant": 3, "label_token": ANY}
     assert server.read_metrics()["offered_rows_total", "seats"] == 1
     result = infer_images(client, "doors", IMAGES[:1], request_id="repeat")
     assert result.as_numpy("probabilities").shape == (1, 3)

@@ -78,9 +78,10 @@ def list_steps(request):
     head, _, body = parsed
     model, answers = load_model(SPEC), RecentAnswers(1 << 20, 60)
     if head.path == LABELS_PATH:
-        answers.add_requests([AnsweredRequest("answered", (0,), b"rows", [0, 0], 1, 0)], 0.0)
+        answer = AnsweredRequest(b"token", "answered", True, (0,), b"rows", [0, 0], 1, 0)
+        answers.add_requests([answer], 0.0)
         tasks = dict(enumerate(SPEC.tasks))
-        endpoint = labels.LabelEndpoint(lambda: tasks, {}, answers, None, Mock(), Mock())
+        endpoint = labels.LabelEndpoint(lambda: tasks, {}, answers, None, Mock(), Mock(), True)
         job = Mock(steps=endpoint.apply_labels(head, body, labels.LabelReply(None, 0.0)))
     else:
         engine = Mock(loaded=None, **{"check_arrival.return_value": None})

@@ -15,7 +15,7 @@ from mirabel.box.storage.label_log import (
     LabelRecord,
     LogPosition,
 )
-from tests.box.storage.test_frames import create_request, list_kept_numbers, open_store
+from tests.box.storage.test_frames import create_request, list_kept_numbers, open_queue, open_store
 from tests.box.storage.test_label_log import read_times
 from tests.support.fake_coordinator import FakeFleet
 from tests.support.learning import create_data, load_small_model, serve_examples
@@ -83,10 +83,7 @@ def test_frame_that_follows_the_deletion_of_the_store_is_found(tmp_path, delete_
     assert list_kept_numbers(open_store(tmp_path), 2) == [1]
 
 
-def test_deletion_of_one_index_keeps_only_the_newer_frames(tmp_path):
-    for number in range(3):
-        (store := open_store(tmp_path)).add_requests([create_request(number)])
-    queue = FrameQueue(lambda: store, lambda: None)
-    assert queue.submit(lambda store: True).result()
-    sorted(tmp_path.glob("frames/*.index"))[1].unlink()
-    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [2]
+def test_deletion_of_one_index_loses_only_its_frames(tmp_path):
+    queue = open_queue(tmp_path, 3)
+    sorted(tmp_path.glob("frames/*.records"))[1].unlink()
+    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [0, 2]

@@ -1,4 +1,4 @@
-"""Stored frames survive disk faults, and no repeat of an id is forgotten."""
+"""Stored frames survive disk faults."""
 
 import errno
 import os
@@ -10,7 +10,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from mirabel.box.storage import frame_queue, frames
+from mirabel.box.storage import frame_queue
 from tests.box.storage.test_frames import (
     Clock,
     count_file_bytes,
@@ -73,11 +73,11 @@ def test_earlier_frames_survive_one_failed_fsync(tmp_path, monkeypatch):
     assert has_first_frame(queue)
 
 
-def test_other_frames_survive_an_id_that_repeats_on_a_read_only_disk(tmp_path, monkeypatch):
+def test_other_frames_survive_a_read_only_disk(tmp_path, monkeypatch):
     queue = create_queue(tmp_path)
     with monkeypatch.context() as patch:
         fail_appends(patch, errno.EROFS)
-        write_request(queue, 1)
+        write_request(queue, 2)
     assert has_first_frame(queue)
 
 
@@ -93,7 +93,7 @@ def test_earlier_frames_survive_a_hang_that_fills_the_queue(tmp_path, monkeypatc
 def test_older_frames_survive_one_failed_read_of_the_newest_index_at_boot(tmp_path, monkeypatch):
     create_queue(tmp_path)
     with monkeypatch.context() as patch:
-        patch.setattr(frames, "_load_segment", Mock(side_effect=DISK_ERROR))
+        patch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
         open_store(tmp_path)
     assert list_kept_numbers(open_store(tmp_path), 1) == [0]
 
@@ -108,31 +108,12 @@ def test_new_frame_is_stored_although_an_expired_segment_cannot_be_deleted(tmp_p
     assert has_first_frame(queue)
 
 
-def test_undeletable_segment_is_never_loaded_and_is_deleted_later(tmp_path, monkeypatch):
-    clock = Clock()
-    open_store(tmp_path).add_requests(map(create_request, range(50)))
-    with monkeypatch.context() as patch:
-        fail_unlinks(patch, (tmp_path / "frames").iterdir())
-        store = open_store(tmp_path, bytes_max=200_000)
-        store.add_requests(map(create_request, range(1000)))  # evicts the repeats of 0 to 49
-        store = open_store(tmp_path, clock, bytes_max=200_000)
-        assert not store.find_answers(["0"])
-        store.delete_all()
-        store.add_requests([create_request(1)])
-        assert list_kept_numbers(open_store(tmp_path), 1000) == [1]
-        store.add_requests(map(create_request, range(1000)))
-        assert count_file_bytes(tmp_path) <= 200_000
-    clock.advance(86_400)
-    store.delete_segments()
-    assert not list((tmp_path / "frames").iterdir())
-
-
 def test_store_in_which_no_deletion_works_keeps_its_frames_and_its_limit(tmp_path, monkeypatch):
     clock = Clock()
     store = open_store(tmp_path, clock, bytes_max=200_000)
     store.add_requests(map(create_request, range(150)))
     monkeypatch.setattr(Path, "unlink", Mock(side_effect=DISK_ERROR))
-    for expected_count in (140, 0):
+    for expected_count in (150, 0):
         for _ in range(20):
             with pytest.raises(OSError, match=r"Input/output error|bytes_max=200000"):
                 store.add_requests(map(create_request, range(150, 1000)))
@@ -172,47 +153,8 @@ def test_unreadable_segment_is_counted_and_expires(tmp_path, monkeypatch):
     store = open_store(tmp_path, clock)
     assert store.count_bytes() == expected_bytes
     clock.advance(37_800)
-    store.delete_segments()
+    store.delete_expired()
     assert count_file_bytes(tmp_path) == 0
-
-
-def test_id_that_repeats_while_its_index_is_unreadable_finds_no_frame(tmp_path, monkeypatch):
-    create_queue(tmp_path)
-    with monkeypatch.context() as patch:
-        patch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
-        open_store(tmp_path).mark_repeated(["0"])
-    assert not open_store(tmp_path).find_answers(["0"])
-
-
-@pytest.mark.parametrize(("has_recovered", "expected_count"), [(True, 2), (False, 0)])
-def test_repeat_that_a_failed_fsync_dropped_is_not_forgotten(
-    tmp_path, monkeypatch, has_recovered, expected_count
-):
-    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
-    queue = create_queue(tmp_path)
-    write_request(queue, 2)
-    index_path = max((tmp_path / "frames").glob("*.index"))
-    synced_content = index_path.read_bytes()
-    with monkeypatch.context() as patch:
-        fail_fsyncs(patch, index_path)
-        write_request(queue, 0)
-    index_path.write_bytes(synced_content.ljust(index_path.stat().st_size, b"\0"))
-    if has_recovered:
-        assert queue.submit(lambda store: True).result()
-    assert len(open_store(tmp_path).find_answers(["0"]).get("0", [])) == expected_count
-
-
-def test_file_whose_fsync_always_fails_stops_the_store_for_a_minute(tmp_path, monkeypatch):
-    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
-    clock = Clock()
-    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
-    write_request(queue, 1)
-    fail_fsyncs(monkeypatch, *(tmp_path / "frames").glob("*.index"))
-    write_request(queue, 2)
-    assert queue.submit(lambda store: True).result() is None
-    clock.advance(60)
-    write_request(queue, 0)
-    assert has_first_frame(queue)
 
 
 def test_full_store_continues_with_two_undeletable_segments(tmp_path, monkeypatch):
@@ -220,7 +162,7 @@ def test_full_store_continues_with_two_undeletable_segments(tmp_path, monkeypatc
     fail_unlinks(monkeypatch, (tmp_path / "frames").iterdir())
     queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, bytes_max=200_000), lambda: None)
     queue.add_requests([create_request(number) for number in range(2, 200)])
-    assert queue.submit(lambda store: "199" in store.find_answers(["199"])).result()
+    assert queue.submit(lambda store: 199 in list_kept_numbers(store, 200)).result()
 
 
 def test_store_with_many_undeletable_segments_keeps_its_newest_frames(tmp_path, monkeypatch):
@@ -231,8 +173,7 @@ def test_store_with_many_undeletable_segments_keeps_its_newest_frames(tmp_path, 
         store.add_requests([create_request(number)])
         assert count_file_bytes(tmp_path) <= 200_000
     kept_numbers = list_kept_numbers(open_store(tmp_path, bytes_max=200_000), 500)
-    assert kept_numbers == list(range(kept_numbers[0], 500))
-    assert len(kept_numbers) >= 90
+    assert kept_numbers[-90:] == list(range(410, 500))
 
 
 @pytest.mark.parametrize("sample_fraction", [0.01, 0.1, 1.0])
@@ -245,7 +186,7 @@ def test_undeletable_segments_stop_no_store_whose_files_leave_space(
     for number in range(999, 2000):
         store.add_requests([create_request(number)])
         assert count_file_bytes(tmp_path) <= 200_000
-    assert list(open_store(tmp_path).find_answers(["999", "1999"])) == ["1999"]
+    assert max(list_kept_numbers(open_store(tmp_path), 2000)) > 1999 - 5 / sample_fraction
 
 
 def fail_file_fsyncs(patch):
@@ -254,31 +195,6 @@ def fail_file_fsyncs(patch):
             raise DISK_ERROR
 
     patch.setattr(os, "fsync", fsync_or_fail)
-
-
-@pytest.mark.parametrize("is_one_file", [True, False])
-def test_frames_and_repeats_survive_minutes_of_failed_fsyncs(tmp_path, monkeypatch, is_one_file):
-    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
-    clock = Clock()
-    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
-    for number in (0, 9):
-        write_request(queue, number)
-    (index_path,) = (tmp_path / "frames").glob("*.index")
-    synced_content = index_path.read_bytes()
-    with monkeypatch.context() as patch, index_path.open("r+b", buffering=0) as index_file:
-        if is_one_file:
-            fail_fsyncs(monkeypatch, index_path)
-        else:
-            fail_file_fsyncs(patch)
-        for number in (9, 1, 2):
-            write_request(queue, number)
-            clock.advance(60)
-            index_bytes = os.fstat(index_file.fileno()).st_size
-            os.pwrite(index_file.fileno(), synced_content.ljust(index_bytes, b"\0"), 0)
-    write_request(queue, 3)
-    store = open_store(tmp_path, clock)
-    assert list_kept_numbers(store, 4) == [0, 1, 2, 3]
-    assert len(store.find_answers(["9"])["9"]) == 2
 
 
 def test_frames_expire_while_fsync_fails(tmp_path, monkeypatch):
@@ -294,41 +210,59 @@ def test_frames_expire_while_fsync_fails(tmp_path, monkeypatch):
         assert os.fstat(data_file.fileno()).st_nlink == 0
 
 
-@pytest.mark.parametrize(("fault", "expected_count"), [("ended", 2), ("file", 2), ("disk", 0)])
-def test_clean_stop_records_the_ids_of_a_failed_fsync(tmp_path, monkeypatch, fault, expected_count):
+def test_frames_survive_a_restart_while_fsync_fails(tmp_path, monkeypatch):
     monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
     queue = create_queue(tmp_path)
     write_request(queue, 2)
-    index_path = max((tmp_path / "frames").glob("*.index"))
-    synced_content = index_path.read_bytes()
     with monkeypatch.context() as patch:
-        fail_fsyncs(patch, index_path)
-        write_request(queue, 0)
-        index_path.write_bytes(synced_content.ljust(index_path.stat().st_size, b"\0"))
-        if fault == "ended":
-            patch.undo()
-        elif fault == "disk":
-            patch.setattr("os.fsync", Mock(side_effect=DISK_ERROR))
-        queue.start_drain()
-        queue.submit(lambda store: None).result()
-    assert len(open_store(tmp_path).find_answers(["0"]).get("0", [])) == expected_count
+        patch.setattr("os.fsync", Mock(side_effect=DISK_ERROR))
+        write_request(queue, 3)
+    assert list_kept_numbers(open_store(tmp_path), 1) == [0]
 
 
-@pytest.mark.parametrize("is_draining", [False, True])
-def test_repeat_of_an_id_in_an_unreplaceable_index_has_no_frame(tmp_path, monkeypatch, is_draining):
+def test_file_whose_fsync_always_fails_does_not_stop_the_store(tmp_path, monkeypatch):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    write_request(queue := open_queue(tmp_path, 0), 1)
+    fail_fsyncs(monkeypatch, *(tmp_path / "frames").glob("*.records"))
+    for number in (2, 0):
+        write_request(queue, number)
+    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_one_file", [True, False])
+def test_frames_survive_minutes_of_failed_fsyncs(tmp_path, monkeypatch, is_one_file):
     monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
     clock = Clock()
     queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
-    write_request(queue, 1)
-    with monkeypatch.context() as patch:
-        fail_fsyncs(patch, *(tmp_path / "frames").glob("*.index"))
-        patch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
-        for number in (2, 1):
-            write_request(queue, number)
-        if is_draining:
-            queue.start_drain()
+    write_request(queue, 0)
+    (index_path,) = (tmp_path / "frames").glob("*.records")
+    synced_content = index_path.read_bytes()
+    with monkeypatch.context() as patch, index_path.open("r+b", buffering=0) as index_file:
+        if is_one_file:
+            fail_fsyncs(monkeypatch, index_path)
         else:
+            fail_file_fsyncs(patch)
+        for number in (1, 2):
+            write_request(queue, number)
             clock.advance(60)
-        assert queue.submit(lambda store: True).result()
-    stored_bytes = b"".join(path.read_bytes() for path in (tmp_path / "frames").iterdir())
-    assert create_request(1).inputs not in stored_bytes
+            # Linux drops the writes whose fsync has failed.
+            index_bytes = os.fstat(index_file.fileno()).st_size
+            os.pwrite(index_file.fileno(), synced_content.ljust(index_bytes, b"\0"), 0)
+    write_request(queue, 3)
+    assert list_kept_numbers(open_store(tmp_path, clock), 4) == [0, 1, 2, 3]
+
+
+def test_undeletable_segment_expires_and_is_deleted_later(tmp_path, monkeypatch):
+    clock = Clock()
+    open_store(tmp_path).add_requests(map(create_request, range(50)))
+    with monkeypatch.context() as patch:
+        fail_unlinks(patch, (tmp_path / "frames").iterdir())
+        store = open_store(tmp_path, clock, bytes_max=200_000)
+        store.add_requests(map(create_request, range(50, 1000)))
+        assert count_file_bytes(tmp_path) <= 200_000
+        clock.advance(86_400)
+        store.delete_expired()
+        assert list_kept_numbers(store, 1000) == []
+    clock.advance(60)
+    store.delete_expired()
+    assert not list((tmp_path / "frames").iterdir())

@@ -7,7 +7,7 @@ import resource
 
 import pytest
 
-from mirabel.box.storage import frame_queue, frames
+from mirabel.box.storage import frame_queue
 from tests.box.storage.test_frame_disk_faults import DISK_ERROR, write_request
 from tests.box.storage.test_frames import (
     Clock,
@@ -16,7 +16,6 @@ from tests.box.storage.test_frames import (
     list_kept_numbers,
     open_queue,
     open_store,
-    stop_server,
 )
 from tests.support.serving import create_images, encode_inference, run_server_process
 
@@ -40,7 +39,8 @@ def list_unsynced_files(tmp_path, monkeypatch):
         return f"{status.st_ino}:{status.st_size}"
 
     def list_files():
-        paths, synced = list((tmp_path / "frames").iterdir()), log_path.read_text().split()
+        paths = [path for path in (tmp_path / "frames").iterdir() if path.suffix != ".uptime"]
+        synced = log_path.read_text().split()
         assert paths
         return [path.name for path in paths if describe_file(path.stat()) not in synced]
 
@@ -66,7 +66,7 @@ def test_repeated_fault_evicts_no_frame(tmp_path, monkeypatch, fault):
             errors.append(DISK_ERROR)
             with pytest.raises(OSError, match="Input/output error"):
                 store.sync_files()
-            store.retry_failed_sync()
+            store.sync_files()
             continue
         data_bytes = max((tmp_path / "frames").glob("*.data")).stat().st_size
         with pytest.raises(OSError, match="File too large"), limit_file_size(data_bytes + 10):
@@ -76,37 +76,27 @@ def test_repeated_fault_evicts_no_frame(tmp_path, monkeypatch, fault):
     assert list_kept_numbers(open_store(tmp_path), 301) == list(range(300))
 
 
-def test_reopened_segment_drops_a_torn_record_and_keeps_its_expiry(tmp_path, monkeypatch):
-    monkeypatch.setattr(frames, "_SEGMENT_COUNT_MAX", 2)
+def test_reopened_segment_drops_a_torn_record_and_keeps_its_expiry(tmp_path):
     clock = Clock()
     for number in range(4):  # a segment lasts 5,400 s
         open_store(tmp_path, clock).add_requests([create_request(number)])
-        with max((tmp_path / "frames").glob("*.index")).open("ab") as file:
+        with max((tmp_path / "frames").glob("*.records")).open("ab") as file:
             file.write(b"torn")
         clock.advance(3000)
     for clock.wall_s, expected in ((1e9 + 86_399, [0, 1, 2, 3]), (1e9 + 86_400, [2, 3])):
         assert list_kept_numbers(open_store(tmp_path, clock), 4) == expected
 
 
-def test_failed_write_leaves_no_record_that_a_repeat_cannot_mark(tmp_path):
-    store, request = open_store(tmp_path), create_request(0)
-    request.task_indices, request.answers, request.inputs = (0, 1), [0, 0], b"\0"
-    with pytest.raises(OSError, match="File too large"), limit_file_size(16 + 40):
-        store.add_requests([request])  # the header and the first record fit
-    store.mark_repeated(["0"])
-    assert not open_store(tmp_path).find_answers(["0"])
-
-
 def test_drain_syncs_the_last_frames(tmp_path, list_unsynced_files):
     with run_server_process(tmp_path, stored_frames={}) as server:
         server.send_request(encode_inference(create_images(1), id="a"))
-        stop_server(server)
+        server.stop()
     assert list_unsynced_files() == []
 
 
 def test_boot_syncs_the_frames_of_a_killed_server(tmp_path, list_unsynced_files):
     open_store(tmp_path).add_requests([create_request(0)])
-    open_store(tmp_path)
+    open_queue(tmp_path, 0)
     assert list_unsynced_files() == []
 
 
@@ -117,25 +107,6 @@ def test_frames_before_a_failed_write_are_synced(tmp_path, monkeypatch, list_uns
         patch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
         write_request(queue, 1)
     assert list_unsynced_files() == []
-
-
-def test_boot_defers_the_sync_of_older_segments(tmp_path, list_unsynced_files):
-    for number in range(6):
-        open_store(tmp_path).add_requests([create_request(number)])
-    os.truncate(tmp_path / "fsync.log", 0)
-    store = open_store(tmp_path)
-    assert {int(name[:12]) for name in list_unsynced_files()} == {1, 2, 3, 4}
-    for _ in range(4):
-        store.sync_files()
-    assert list_unsynced_files() == []
-
-
-def test_deletion_of_the_incomplete_marker_is_synced(tmp_path, monkeypatch):
-    store, listings = open_store(tmp_path), []
-    monkeypatch.setattr(frames, "sync_directory", lambda path: listings.append([*path.iterdir()]))
-    store.mark_incomplete()
-    store.sync_files()
-    assert listings == [[tmp_path / "frames/incomplete"], []]
 
 
 def test_300_boots_with_ever_earlier_clocks_evict_no_frame(tmp_path, monkeypatch):
@@ -151,5 +122,5 @@ def test_300_boots_with_ever_earlier_clocks_evict_no_frame(tmp_path, monkeypatch
         store.add_requests([create_request(number)])
     assert list_kept_numbers(store, 315) == list(range(315))
     clock.advance(900)
-    store.delete_segments()
+    store.delete_expired()
     assert list_kept_numbers(store, 315) == list(range(300, 315))

@@ -1,6 +1,5 @@
 import errno
 import os
-import signal
 import threading
 import time
 from pathlib import Path
@@ -9,13 +8,13 @@ import numpy as np
 import pytest
 
 from mirabel.box.storage import frame_queue
-from mirabel.box.storage.frames import FrameSettings, FrameStore
+from mirabel.box.storage.frames import FrameSettings, FrameStore, remove_frames
 from mirabel.box.storage.hash_index import HashIndex
-from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
+from mirabel.box.storage.label_tokens import hash_token
+from mirabel.box.storage.recent_answers import AnsweredRequest
 from tests.support.serving import (
     create_images,
     encode_inference,
-    encode_request,
     run_server_process,
 )
 
@@ -38,17 +37,19 @@ def open_store(directory, clock=None, **settings):
 
 
 def create_request(number):
-    return AnsweredRequest(str(number), (0,), number.to_bytes(ROW_BYTES), [number], 1, 0)
+    inputs = number.to_bytes(ROW_BYTES)
+    return AnsweredRequest(b"%d" % number, "frame", False, (0,), inputs, [number], 1, 0)
 
 
 def list_kept_numbers(store, count):
     """Return the requests whose frames can be read, and check that each is the right frame."""
-    numbers = []
-    for request_id, (answer,) in store.find_answers(list(map(str, range(count)))).items():
-        if answer.record.inputs_offset >= 0 and (rows := store.read_rows(answer)):
-            assert rows == (int(request_id).to_bytes(ROW_BYTES), [int(request_id)])
-            numbers.append(int(request_id))
-    return sorted(numbers)
+    hashes = [hash_token(b"%d" % number) for number in range(count)]
+    found, numbers = store.find_answers(hashes), []
+    for number, token_hash in enumerate(hashes):
+        if found.get(token_hash) and (rows := store.read_rows(found[token_hash][0])):
+            assert rows == (number.to_bytes(ROW_BYTES), [number])
+            numbers.append(number)
+    return numbers
 
 
 def count_file_bytes(directory):
@@ -57,12 +58,7 @@ def count_file_bytes(directory):
 
 def post_labels(server, *entries):
     labels = [dict(zip(("id", "task", "label"), entry, strict=True)) for entry in entries]
-    return server.send_request(encode_request("/v1/labels", {"labels": labels})).document
-
-
-def stop_server(server):
-    os.kill(server.pid, signal.SIGTERM)
-    assert server.wait_for_exit() == 0
+    return server.post_labels(*labels)
 
 
 def test_label_finds_its_frame_after_a_restart_once(tmp_path):
@@ -71,7 +67,7 @@ def test_label_finds_its_frame_after_a_restart_once(tmp_path):
         for request_id in ("late", "early", "reused"):
             server.send_request(encode_inference(images, ALL_PATH, id=request_id))
         assert post_labels(server, ("early", "doors", [0, 0]))["accepted"] == 1
-        stop_server(server)
+        server.stop()
     with run_server_process(tmp_path, version=5, stored_frames={}) as server:
         answers = server.predict_probabilities(4, images, task_index=1).argmax(1).tolist()
         labels = [answers[0], (answers[1] + 1) % 4]
@@ -107,11 +103,11 @@ def test_size_limit_keeps_the_newest_frames(tmp_path):
     assert numbers == list(range(1000 - len(numbers), 1000))
 
 
-def test_sampling_and_the_write_rate_skip_frames_but_no_id(tmp_path):
+def test_sampling_and_the_write_rate_skip_frames(tmp_path):
     store = open_store(tmp_path, sample_fraction=0.25)
     store.add_requests(map(create_request, range(1000)))
     assert 200 < len(list_kept_numbers(store, 1000)) < 300
-    store.delete_all()
+    remove_frames(tmp_path)
 
     clock = Clock()
     store = open_store(tmp_path, clock, write_bytes_per_s_max=2000)
@@ -119,7 +115,7 @@ def test_sampling_and_the_write_rate_skip_frames_but_no_id(tmp_path):
         store.add_requests([create_request(number)])
         clock.advance(0.1)
     assert 0.95 * 260 * 2000 < count_file_bytes(tmp_path) < 1.01 * 260 * 2000
-    assert len(store.find_answers(list(map(str, range(2000))))) == 2000
+    assert store.stored_count + store.skipped_count == 2000
 
 
 @pytest.mark.parametrize("wall_step_s", [0, -1e9])
@@ -130,39 +126,66 @@ def test_frames_expire_also_if_the_clock_restarts_at_1970(tmp_path, wall_step_s)
     store = open_store(tmp_path, clock, expiry_s=7200)
     for expected in ([0], []):
         clock.advance(3600)
-        store.delete_segments()
+        store.delete_expired()
         assert list_kept_numbers(store, 1) == expected
     assert count_file_bytes(tmp_path) == 0
 
 
-@pytest.mark.parametrize("is_set_before_reboot", [True, False])
-def test_boot_at_1970_does_not_expire_the_frames(tmp_path, is_set_before_reboot):
+def test_boot_at_1970_whose_clock_is_then_set_does_not_expire_the_frames(tmp_path):
     clock = Clock()
     open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
     clock.wall_s = 0.0
     store = open_store(tmp_path, clock, expiry_s=7200)
     store.add_requests([create_request(1)])
     clock.wall_s = 1e9 + 3600
-    if is_set_before_reboot:
-        store.delete_segments()
+    store.delete_expired()
     for expected in ([0, 1], [1], []):
         assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 2) == expected
         clock.advance(3600)
+
+
+@pytest.mark.parametrize("off_days", [1, 7, 100, 10_000])
+def test_frames_of_a_box_that_was_off_are_deleted_at_its_boot(tmp_path, off_days):
+    clock = Clock()
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s += off_days * 86_400
+    assert list_kept_numbers(open_store(tmp_path, clock), 1) == []
+    assert count_file_bytes(tmp_path) == 0
+
+
+@pytest.mark.parametrize("is_clean_stop", [False, True])
+def test_uptime_of_boots_with_a_reset_clock_adds_up_to_the_expiry(tmp_path, is_clean_stop):
+    open_store(tmp_path).add_requests([create_request(0)])
+    for expected in ([0], [0], [0], []):
+        clock = Clock()
+        clock.wall_s = 0.0
+        store = open_store(tmp_path, clock)
+        assert list_kept_numbers(store, 1) == expected
+        clock.advance(8 * 3600)
+        store.sync_files(is_final=is_clean_stop)
+    assert count_file_bytes(tmp_path) == 0
+
+
+def store_in_separate_segments(directory, count, clock=None):
+    """Return the segments' indices."""
+    for number in range(count):  # a request fills a segment of this store
+        open_store(directory, clock, bytes_max=16_000).add_requests([create_request(number)])
+    return sorted((directory / "frames").glob("*.records"))
 
 
 @pytest.mark.parametrize("damaged_bytes", [[1], [15], [1, 14]], ids=["version", "time", "both"])
 def test_frames_with_a_damaged_header_are_read_and_expire(tmp_path, damaged_bytes):
     clock = Clock()
     clock.wall_s = time.time() + 1
-    for number in range(2):
-        open_store(tmp_path, clock).add_requests([create_request(number)])
-    index = min((tmp_path / "frames").glob("*.index"))
+    index, _ = store_in_separate_segments(tmp_path, 2, clock)
     content = bytearray(index.read_bytes())
     for offset in damaged_bytes:
         content[offset] ^= 2 if offset != 14 else 0x40  # the latter makes the time earlier
     index.write_bytes(content)
+    store = open_store(tmp_path, clock)
     for expected in ([0, 1], []):
-        assert list_kept_numbers(open_store(tmp_path, clock), 2) == expected
+        store.delete_expired()
+        assert list_kept_numbers(store, 2) == expected
         clock.advance(86_400)
     assert count_file_bytes(tmp_path) == 0
 
@@ -170,20 +193,19 @@ def test_frames_with_a_damaged_header_are_read_and_expire(tmp_path, damaged_byte
 @pytest.mark.parametrize("is_unreadable", [False, True], ids=["missing", "unreadable"])
 def test_frames_without_an_index_are_deleted(tmp_path, is_unreadable):
     open_store(tmp_path).add_requests([create_request(0)])
-    (index,) = (tmp_path / "frames").glob("*.index")
+    (index,) = (tmp_path / "frames").glob("*.records")
     index.unlink()
     if is_unreadable:
         index.mkdir()
-    assert open_store(tmp_path).count_bytes() == count_file_bytes(tmp_path) == 0
+    assert open_store(tmp_path).count_bytes() == 0
+    assert not list((tmp_path / "frames").glob("*.data"))
 
 
-@pytest.mark.parametrize(("segment_index", "expected"), [(0, [1, 2]), (1, [2]), (2, [])])
-def test_unreadable_index_loses_no_frame_of_a_later_segment(
+@pytest.mark.parametrize(("segment_index", "expected"), [(0, [1, 2]), (1, [0, 2]), (2, [0, 1])])
+def test_unreadable_index_loses_no_frame_of_another_segment(
     tmp_path, monkeypatch, segment_index, expected
 ):
-    for number in range(3):  # each boot opens a segment
-        open_store(tmp_path).add_requests([create_request(number)])
-    unreadable_path = sorted((tmp_path / "frames").glob("*.index"))[segment_index]
+    unreadable_path = store_in_separate_segments(tmp_path, 3)[segment_index]
     read_bytes = Path.read_bytes
 
     def read_or_fail(path):
@@ -207,12 +229,10 @@ def test_store_opens_once_a_full_disk_has_space(tmp_path):
 
     open_store(tmp_path).add_requests([create_request(0)])
     queue = frame_queue.FrameQueue(create_store, lambda: None)
-    queue.add_requests([create_request(0)])  # lost, so its label must not reach the earlier frame
+    queue.add_requests([create_request(1)])
     assert queue.submit(lambda store: True).result() is None
     has_space.set()
-    assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == []
-    queue.add_requests([create_request(1)])
-    assert queue.submit(lambda store: list_kept_numbers(store, 2)).result() == [1]
+    assert queue.submit(lambda store: list_kept_numbers(store, 2)).result() == [0, 1]
 
 
 def test_hash_index_finds_every_position():
@@ -237,70 +257,31 @@ def test_torn_and_damaged_files_lose_only_their_frames(tmp_path):
     assert list_kept_numbers(store, 5) == [1, 2, 4]
 
 
-@pytest.mark.parametrize("lost_number", [0, 1], ids=["stored", "queued"])
-def test_id_that_does_not_fit_in_the_queue_is_ambiguous(tmp_path, monkeypatch, lost_number):
-    monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 1)
-    queue = open_queue(tmp_path, 1)
-    queue.add_requests([create_request(1), create_request(lost_number)])
-    for store in (queue.submit(lambda store: store).result(), open_store(tmp_path)):
-        answers = store.find_answers(["0", "1"])
-        assert len(answers[str(lost_number)]) == ANSWER_COUNT_MAX_PER_ID
-        assert not any(map(store.read_rows, answers[str(lost_number)]))
-        assert len(answers[str(1 - lost_number)]) == 1
-
-
-@pytest.mark.parametrize("unset_time_s", [10.0, 946_684_800.0], ids=["1970", "2000"])
-def test_frames_of_a_boot_with_an_unset_clock_expire_with_the_next_boot(tmp_path, unset_time_s):
-    clock = Clock()
-    clock.wall_s = unset_time_s
-    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
-    clock.wall_s = 2e9
-    for expected in ([0], [0], []):
-        assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 1) == expected
-        clock.advance(3600)
-
-
-def test_boot_whose_clock_is_years_ahead_expires_no_frame(tmp_path):
-    clock = Clock()
-    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
-    for clock.wall_s, expected in ((2e9, [0]), (1e9 + 3600, [0]), (1e9 + 7200, [])):
-        assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 1) == expected
-
-
-def fail_appends(patch, error_number, can_overwrite=False):
-    """Make appends fail, and on a read-only disk also creations and deletions."""
-    open_path = Path.open
+def fail_appends(patch, error_number):
+    """Make writes fail, and on a read-only disk also creations, renames and deletions."""
+    open_file = os.open
 
     def raise_error(*_, **__):
         raise OSError(error_number, os.strerror(error_number))
 
-    def open_for_reading(path, mode="r", **options):
-        is_overwrite = mode == "r+b" and can_overwrite
-        if mode in ("r", "rb") or is_overwrite:
-            return open_path(path, mode, **options)
-        return raise_error()
+    def open_for_reading(path, flags, *arguments, **options):
+        return (raise_error if flags & os.O_WRONLY else open_file)(
+            path, flags, *arguments, **options
+        )
 
-    patch.setattr(Path, "open", open_for_reading)
+    patch.setattr(os, "open", open_for_reading)
     if error_number == errno.EROFS:
-        patch.setattr(Path, "touch", raise_error)
+        patch.setattr(Path, "rename", raise_error)
         patch.setattr(Path, "unlink", raise_error)
 
 
-def test_ids_that_repeated_on_a_read_only_disk_are_recorded_later(tmp_path, monkeypatch):
-    for number in range(2):
-        open_store(tmp_path).add_requests([create_request(number)])
-    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
-    assert queue.submit(lambda store: True).result()
+def test_frames_that_were_answered_on_a_read_only_disk_are_stored_later(tmp_path, monkeypatch):
+    queue = open_queue(tmp_path, 2)
     with monkeypatch.context() as patch:
         fail_appends(patch, errno.EROFS)
-        for _ in range(5):
-            queue.add_requests([AnsweredRequest("1", (0,), bytes(ROW_BYTES), [0], 1, 0)])
-            assert queue.submit(lambda store: True).result() is None
+        add_failing_requests(queue, range(2, 7))
     assert queue.submit(lambda store: True).result()
-    store = open_store(tmp_path)
-    # The frames differ, so a label is `ambiguous`.
-    expected = [(bytes(ROW_BYTES), [0])] * 5 + [(create_request(1).inputs, [1])]
-    assert list(map(store.read_rows, store.find_answers(["1"])["1"])) == expected
+    assert list_kept_numbers(open_store(tmp_path), 7) == list(range(7))
 
 
 @pytest.mark.parametrize("is_restarted_while_full", [False, True])
@@ -321,8 +302,7 @@ def test_frames_survive_a_full_disk(tmp_path, monkeypatch, is_restarted_while_fu
 
 def open_queue(directory, frame_count):
     """Each of the stored frames has a segment of its own."""
-    for number in range(frame_count):
-        open_store(directory).add_requests([create_request(number)])
+    store_in_separate_segments(directory, frame_count)
     queue = frame_queue.FrameQueue(lambda: open_store(directory), lambda: None)
     assert queue.submit(lambda store: True).result()
     return queue
@@ -334,38 +314,17 @@ def add_failing_requests(queue, numbers):
         assert queue.submit(lambda store: True).result() is None
 
 
-@pytest.mark.parametrize(("can_overwrite", "expected"), [(True, [0]), (False, [])])
-def test_frame_whose_id_repeated_on_a_full_disk_gets_no_label_after_a_restart(
-    tmp_path, monkeypatch, can_overwrite, expected
-):
-    queue = open_queue(tmp_path, 2)
-    with monkeypatch.context() as patch:
-        fail_appends(patch, errno.ENOSPC, can_overwrite)
-        add_failing_requests(queue, [5, 1, 6])
-    store = open_store(tmp_path)
-    assert not any(map(store.read_rows, store.find_answers(["1"]).get("1", [])))
-    assert list_kept_numbers(store, 1) == expected
-
-
 @pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])
-def test_frames_survive_more_new_ids_than_can_wait(tmp_path, monkeypatch, error_number):
+def test_frames_survive_more_requests_than_can_wait(tmp_path, monkeypatch, error_number):
     monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 8)
     queue = open_queue(tmp_path, 2)
     with monkeypatch.context() as patch:
         fail_appends(patch, error_number)
         add_failing_requests(queue, range(2, 30))
+    assert queue.submit(lambda store: True).result()
     queue.add_requests([create_request(30)])
-    assert queue.submit(lambda store: list_kept_numbers(store, 31)).result() == [0, 1, 30]
-
-
-def test_id_whose_repeat_was_never_written_is_ambiguous(tmp_path):
-    frames = create_images(2)[:, None]
-    with run_server_process(tmp_path, stored_frames={}) as server:
-        server.send_request(encode_inference(frames[0], id="a"))
-        stop_server(server)
-    FrameStore(tmp_path, FrameSettings(), frames[0].nbytes).mark_repeated(["a"])
-    with run_server_process(tmp_path, stored_frames={}) as server:
-        assert post_labels(server, ("a", None, 1))["ambiguous"] == 1
+    assert queue.submit(lambda store: list_kept_numbers(store, 31)).result() == [*range(10), 30]
+    assert queue.overflow_count == 20
 
 
 @pytest.mark.parametrize(("error_number", "first_number"), [(errno.ENOSPC, 1), (errno.EROFS, 0)])
@@ -384,7 +343,7 @@ def test_lasting_write_failure_evicts_at_most_the_oldest_frames(
 def test_label_that_the_awaited_version_may_allow_is_refused_until_then(tmp_path):
     with run_server_process(tmp_path, stored_frames={}) as server:
         server.send_request(encode_inference(create_images(1), id="a"))
-        stop_server(server)
+        server.stop()
     with run_server_process(tmp_path, version=0, stored_frames={}) as server:
         for entry in (("a", "crowding", 5), ("a", "seats", 0)):
             assert post_labels(server, entry)["error"].startswith("refused: no_model")
@@ -395,33 +354,13 @@ def test_damaged_row_count_loses_only_its_label(tmp_path):
     with run_server_process(tmp_path, stored_frames={}) as server:
         for request_id in "ab":
             server.send_request(encode_inference(create_images(1), id=request_id))
-        stop_server(server)
-    (index,) = (tmp_path / "frames").glob("*.index")
+        server.stop()
+    (index,) = (tmp_path / "frames").glob("*.records")
     content = bytearray(index.read_bytes())
     content[16 + 10] ^= 2  # the first record follows a header of 16 bytes
     index.write_bytes(content)
     with run_server_process(tmp_path, stored_frames={}) as server:
         assert post_labels(server, ("a", None, 1), ("b", None, 1)) == {"accepted": 1, "unknown": 1}
-
-
-@pytest.mark.parametrize(
-    ("is_corrected", "is_rebooted"), [(True, False), (True, True), (False, False), (False, True)]
-)
-def test_clock_that_is_a_week_ahead_has_time_to_be_corrected(tmp_path, is_corrected, is_rebooted):
-    clock = Clock()
-    for number in range(2):
-        open_store(tmp_path, clock).add_requests([create_request(number)])
-    clock.wall_s += 7 * 86_400
-    store = open_store(tmp_path, clock)
-    clock.advance(3600)
-    store.delete_segments()
-    clock.wall_s -= is_corrected * 7 * 86_400
-    if is_rebooted:
-        store = open_store(tmp_path, clock)
-    else:
-        clock.advance(1800)
-        store.delete_segments()
-    assert list_kept_numbers(store, 2) == ([0, 1] if is_corrected else [])
 
 
 @pytest.mark.parametrize("failing_call", ["open", "pread"])
@@ -432,9 +371,8 @@ def test_failed_search_deletes_no_frame(tmp_path, monkeypatch, failing_call):
     def search_failing_disk(store):
         with monkeypatch.context() as patch:
             patch.setattr(Path if failing_call == "open" else os, failing_call, raise_error)
-            return len(store.find_answers(["0"])["0"])
+            return list(store.find_answers([hash_token(b"0")]).values())
 
     queue = open_queue(tmp_path, 2)
-    expected = None if failing_call == "open" else ANSWER_COUNT_MAX_PER_ID  # dropped, or ambiguous
-    assert queue.submit(search_failing_disk).result() == expected
+    assert queue.submit(search_failing_disk).result() == [None]  # its label is `dropped`
     assert queue.submit(lambda store: list_kept_numbers(store, 2)).result() == [0, 1]

@@ -5,29 +5,33 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 
+def create_request(index, frame):
+    return AnsweredRequest(b"%d" % index, "frame", False, (0,), frame, [0], 1, 0)
+
+
 def test_the_default_size_keeps_a_surge_of_colour_frames_for_labels_that_are_20_s_late():
     model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(96, 96, 3)))
     answers, frame = RecentAnswers(compute_default_bytes(model), 120), bytes(96 * 96 * 3)
     for index in range(250 * 60):
-        answers.add_requests([AnsweredRequest(str(index), (0,), frame, [0], 1, 0)], index / 250)
+        answers.add_requests([create_request(index, frame)], index / 250)
         if index >= 250 * 20:
-            assert answers.find_requests(str(index - 250 * 20))[0].inputs
+            assert answers.find_by_token(b"%d" % (index - 250 * 20))[0].inputs
 
 
 def test_a_sample_of_the_labels_matches_when_they_come_later_than_the_memory_lasts():
     answers, frame, kept_count = RecentAnswers(1000 * 10_000, 120), bytes(10_000), 0
     for index in range(12_000):
-        answers.add_requests([AnsweredRequest(str(index), (0,), frame, [0], 1, 0)], index / 250)
-        kept_count += any(request.inputs for request in answers.find_requests(str(index - 2000)))
+        answers.add_requests([create_request(index, frame)], index / 250)
+        kept_count += len(answers.find_by_token(b"%d" % (index - 2000)))
         assert answers.byte_count <= 1000 * 10_000
     assert 300 < kept_count < 500
 
 
 def test_requests_with_one_id_are_found_newest_first():
     answers = RecentAnswers(1 << 20, 120)
-    requests = [AnsweredRequest("id", (0,), b"row", [answer], 1, 0) for answer in range(3)]
+    requests = [AnsweredRequest(b"%d" % i, "id", True, (0,), b"row", [i], 1, 0) for i in range(3)]
     answers.add_requests(requests, 0.0)
-    assert answers.find_requests("id") == requests[::-1]
+    assert answers.find_by_id("id") == requests[::-1]
 
 
 @pytest.mark.parametrize(("rate_per_s", "delay_s"), [(900, 10), (250, 115)])
@@ -35,7 +39,7 @@ def test_the_default_size_keeps_a_surge_of_small_frames_for_late_labels(rate_per
     model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(32, 32, 3)))
     answers, frame = RecentAnswers(compute_default_bytes(model), 120), bytes(32 * 32 * 3)
     for index in range(60_000):
-        request = AnsweredRequest(str(index), (0,), frame, [0], 1, 0)
+        request = create_request(index, frame)
         answers.add_requests([request], index / rate_per_s)
         if index >= rate_per_s * delay_s:
-            assert answers.find_requests(str(index - rate_per_s * delay_s))
+            assert answers.find_by_token(b"%d" % (index - rate_per_s * delay_s))

@@ -4,7 +4,6 @@ import functools
 import math
 import socket
 import ssl
-import time
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.serving.acceptor import Acceptor
@@ -20,7 +19,6 @@ from mirabel.box.serving.label_requests import LabelRequests
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.routes import Router
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.checksum_file import ChecksumFile, remove_checksum_file
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import FrameStore, remove_frames
 from mirabel.box.storage.recent_answers import RecentAnswers, compute_default_bytes
@@ -45,13 +43,9 @@ class HttpFrontend:
             settings.label_store_bytes_max or compute_default_bytes(model), settings.label_timeout_s
         )
         self._frames = frames = _open_frames(config, model, shared_state)
-        self._checksum_file: ChecksumFile | None = None
-        if settings.stored_frames is not None:
-            self._checksum_file = ChecksumFile(config.data_dir, settings.stored_frames.expiry_s)
-            self._checksum_file.load_entries(answers.checksums, time.time())
         deadline_s = config.fleet.deadline_ms / 1000
         engine.responder = inference = InferenceEndpoint(
-            model, engine, answers, frames, deadline_s, row_count_max
+            model, engine, answers, frames, deadline_s, row_count_max, settings.unique_request_ids
         )
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
         label_queue = LabelQueue(config, model, shared_state)
@@ -62,6 +56,7 @@ class HttpFrontend:
             frames,
             shared_state,
             label_queue,
+            settings.unique_request_ids,
         )
         self.label_requests = LabelRequests(labels, self.jobs, settings.buffered_bytes_max)
         router = Router(settings, listener, shared_state, engine, inference, self.label_requests)
@@ -95,11 +90,6 @@ class HttpFrontend:
         is_reading = self.jobs.job_count or self.acceptor.resume_at_s < math.inf
         return bool(self.pool.blocked_connections or is_reading or is_writing)
 
-    def save_checksums(self) -> None:
-        """Call this after the last request. It blocks on the disk."""
-        if self._checksum_file:
-            self._checksum_file.save_entries(self._answers.checksums, time.time())
-
     def enforce_timeouts(self, now_s: float) -> None:
         self.pool.check_timeouts(now_s)
         self.acceptor.accept_connections()
@@ -111,7 +101,6 @@ class HttpFrontend:
 def _open_frames(config: BoxConfig, model: Model, shared_state: SharedState) -> FrameQueue | None:
     if (settings := config.server.stored_frames) is None:
         remove_frames(config.data_dir)
-        remove_checksum_file(config.data_dir)
         return None
     create_store = functools.partial(FrameStore, config.data_dir, settings, model.spec.input_bytes)
     return FrameQueue(create_store, shared_state.wake_server)

@@ -24,14 +24,10 @@ from mirabel.box.serving.protocol import (
     parse_request,
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
-from mirabel.box.serving.request_identity import (
-    find_row_count,
-    identify_request,
-    is_identified_by_whole_body,
-)
+from mirabel.box.serving.row_counts import find_row_count
 from mirabel.box.storage.frame_queue import FrameQueue
+from mirabel.box.storage.label_tokens import generate_tokens, is_uuid
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
-from mirabel.box.storage.request_checksums import ANY_TASK_INDEX, compute_checksum
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
@@ -59,10 +55,7 @@ class _Exchange(Inference, gc=False):
     reply_index: int
     id: str
     layout: Layout
-    model_name: str
-    checksum: int | None  # None until `RequestChecksums` has the request
     content: bytes | None = None
-    settles_every_task: bool = False
 
 
 class InferenceEndpoint:
@@ -76,11 +69,14 @@ class InferenceEndpoint:
         frames: FrameQueue | None,
         deadline_s: float,
         row_count_max: int,
+        has_unique_ids: bool = False,
     ) -> None:
         self._model = model
         self._engine = engine
         self._answers = answers
         self._frames = frames
+        self._tokens = generate_tokens()
+        self._has_unique_ids = has_unique_ids
         self._deadline_s = deadline_s
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
@@ -131,24 +127,14 @@ class InferenceEndpoint:
             if not engine.loaded and route.model_name not in names:
                 # The version that it waits for may add the task.
                 engine.count_refusal("no_model", (), 1)
-                self._record_request(route, body)
                 return self._create_refusal("no_model", connection, arrival_s, ())
             decoder = self._get_decoder(route.model_name)
         if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
-            self._record_request(route, body)
             return self._refuse_undecoded(reason, (route, connection, decoder, body, arrival_s))
         template = route.template
-        try:
-            if template and template.decoder is decoder and (request := template.match_body(body)):
-                reply = self._submit(route, connection, request, arrival_s, now_s)
-                if isinstance(reply, bytes):
-                    self._record_request(route, body)
-                return reply
-        except HttpError:
-            self._record_request(route, body)
-            raise
-        checksum = self._record_request(route, body)  # now, because a job can end at any step
-        steps = self._decode_request(route, connection, decoder, body, arrival_s, checksum)
+        if template and template.decoder is decoder and (request := template.match_body(body)):
+            return self._submit(route, connection, request, arrival_s, now_s)
+        steps = self._decode_request(route, connection, decoder, body, arrival_s)
         undecoded = (route, connection, decoder, body, arrival_s)
         check_deadline = functools.partial(self._check_arrival, undecoded)
         check_expiry = functools.partial(self._check_decoding, undecoded)
@@ -161,12 +147,14 @@ class InferenceEndpoint:
                 self._send_error(exchange, _FAILURE_REPLY)
             return
         counters, (version, variant, _, _) = self._engine.counters, result.provenance
-        provenance = encode_provenance(*result.provenance)
+        plain_fields, token_fields = encode_provenance(*result.provenance)
         first_pair, answered, pipelines = 0, [], set()
         for exchange in exchanges:
             request_id, tasks = exchange.id, exchange.task_indices
             labels = result.labels[first_pair : first_pair + exchange.row_count * len(tasks)]
-            answer = exchange.layout.encode_reply(request_id, provenance, result, first_pair)
+            token = next(self._tokens)
+            fields = token_fields % token if request_id else plain_fields
+            answer = exchange.layout.encode_reply(request_id, fields, result, first_pair)
             if (now_s := time.monotonic()) > exchange.deadline_s:
                 content = LATE_REPLIES[self._engine.record_late_request(now_s)]
             elif exchange.error is not None:
@@ -178,15 +166,12 @@ class InferenceEndpoint:
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
                 if request_id:
-                    rows = exchange.inputs
+                    is_unique, rows = self._has_unique_ids or is_uuid(request_id), exchange.inputs
                     answered.append(
-                        AnsweredRequest(request_id, tasks, rows, labels, version, variant)
+                        AnsweredRequest(
+                            token, request_id, is_unique, tasks, rows, labels, version, variant
+                        )
                     )
-                    if exchange.checksum is not None:
-                        indices = (ANY_TASK_INDEX,) if exchange.settles_every_task else tasks
-                        self._answers.checksums.add_answer(request_id, indices, exchange.checksum)
-            if content is not answer:
-                self._record_failed_exchange(exchange)
             if not exchange.connection.send_reply(exchange, content):
                 exchange.connection.delay_swap_for(exchange)
                 pipelines.add(exchange.connection)
@@ -207,23 +192,8 @@ class InferenceEndpoint:
             self._send_error(exchange, LATE_REPLIES[cause])
 
     def _send_error(self, exchange: _Exchange, content: bytes) -> None:
-        self._record_failed_exchange(exchange)
         exchange.content = content
         exchange.connection.flush()
-
-    def _record_request(self, route: InferenceRoute, body: Body, known_id: str = "") -> int | None:
-        """Record a request that may get no answer. Return its checksum, or None without an id."""
-        found_id, frame = identify_request(body, route.json_bytes, route.head.is_compressed)
-        if not (request_id := known_id or found_id):
-            return None
-        checksum = compute_checksum(frame)
-        self._answers.checksums.add_request(request_id, route.model_name, checksum)
-        return checksum
-
-    def _record_failed_exchange(self, exchange: _Exchange) -> None:
-        if exchange.id and exchange.checksum is None:
-            checksum = compute_checksum(exchange.inputs)
-            self._answers.checksums.add_request(exchange.id, exchange.model_name, checksum)
 
     def _get_decoder(self, model_name: str) -> RequestDecoder:
         model, decoder = self.get_model(), self._decoders.get(model_name)
@@ -276,9 +246,8 @@ class InferenceEndpoint:
         decoder: RequestDecoder,
         body: Body,
         arrival_s: float,
-        checksum: int | None,
     ) -> Steps[Reply]:
-        received_body, body = body, (yield from decompress_body(route.head, body))
+        body = yield from decompress_body(route.head, body)
         json_bytes = len(body) if route.json_bytes is None else route.json_bytes
         if json_bytes > len(body):
             raise HttpError(
@@ -288,8 +257,6 @@ class InferenceEndpoint:
             request = decoder.create_raw_request(len(body))
         else:
             request = yield from parse_request(memoryview(body)[:json_bytes])
-        if request.id and checksum is None:
-            checksum = self._record_request(route, received_body, request.id)
         layout = decoder.get_layout(request)
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
@@ -302,12 +269,7 @@ class InferenceEndpoint:
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
         decoded = (layout, request.id or "", request.timeout_s, inputs, images)
-        reply = self._submit(route, connection, decoded, arrival_s, time.monotonic(), checksum)
-        if isinstance(reply, _Exchange) and route.model_name == ALL_TASKS:
-            reply.settles_every_task = is_identified_by_whole_body(
-                body, route.json_bytes, route.head.is_compressed
-            )
-        return reply
+        return self._submit(route, connection, decoded, arrival_s, time.monotonic())
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape, self._model.spec.get_fourth_channel())
@@ -327,7 +289,6 @@ class InferenceEndpoint:
         request: DecodedRequest,
         arrival_s: float,
         now_s: float,
-        checksum: int | None = None,
     ) -> Reply:
         if route.version is not None and not self._engine.closed_reason:
             self.check_version(route.version)
@@ -346,8 +307,6 @@ class InferenceEndpoint:
             connection.get_reply_index(),
             request_id,
             layout,
-            route.model_name,
-            checksum,
         )
         engine, demand = self._engine, (layout.task_indices, layout.row_count)
         if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):

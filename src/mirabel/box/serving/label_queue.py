@@ -1,7 +1,6 @@
 """Append labels to the label log in a thread. Labels that arrive together share one fsync."""
 
 import functools
-import hashlib
 import time
 import zlib
 from collections import deque
@@ -23,6 +22,7 @@ from mirabel.box.storage.label_log import (
     LabelRecord,
     LogPosition,
 )
+from mirabel.box.storage.label_tokens import hash_id
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
@@ -44,13 +44,14 @@ WriteState = Literal["waiting", "stored", "duplicate", "failed", "uncertain"]
 class LabelWrite:
     """The rows of one label. They are stored together or not at all."""
 
-    request_id: str
+    request_id: str  # empty if the label named a token
     task_index: int
     inputs: bytes | bytearray
     labels: list[int]
     is_wrong: list[bool]
     version: int
     variant: int
+    token_hash: int = 0
     state: WriteState = "waiting"
     is_reported: bool = False  # a reply has counted it as accepted
 
@@ -58,9 +59,12 @@ class LabelWrite:
     def row_count(self) -> int:
         return len(self.labels)
 
-    def compute_key(self) -> int:
-        text = f"{self.task_index} {zlib.crc32(self.inputs)} {self.request_id}"
-        return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest())
+    def compute_keys(self) -> list[int]:
+        """Return what identifies a repeat. A frame that is sent again has only the same id."""
+        texts = [f"{self.task_index} {self.token_hash}"] if self.token_hash else []
+        if self.request_id:
+            texts.append(f"{self.task_index} {zlib.crc32(self.inputs)} {self.request_id}")
+        return list(map(hash_id, texts))
 
 
 def compute_log_bytes_max(spec: ModelSpec) -> int:
@@ -147,21 +151,25 @@ class LabelQueue:
         return "duplicate" if key in self._durable_keys[number] else None
 
     def _append_labels(self, writes: Sequence[LabelWrite]) -> list[WriteState]:
-        keys = [write.compute_key() for write in writes]
-        earlier_states = {key: self._find_earlier_state(key) for key in keys}
-        new = {k: w for k, w in zip(keys, writes, strict=True) if earlier_states[k] is None}
+        new_writes, new_keys, earlier_states = [], [], []
+        for write in writes:
+            keys = write.compute_keys()
+            earlier_states.append(next(filter(None, map(self._find_earlier_state, keys)), None))
+            if earlier_states[-1] is None:
+                new_writes.append(write)
+                new_keys += keys
         state: WriteState = "stored"
-        if new:
-            examples = self._build_examples(list(new.values()))
+        if new_writes:
+            examples = self._build_examples(new_writes)
             round_number = self._shared_state.label_round[0]
             try:
-                self._log.append_record(LabelRecord(time.time(), examples, round_number, list(new)))
+                self._log.append_record(LabelRecord(time.time(), examples, round_number, new_keys))
             except OSError as error:
                 self._failures.record_failure(error)
                 state = "uncertain" if self._log.has_unconfirmed_record else "failed"
             else:
                 self._failures.record_success()
-        return [earlier_states[key] or state for key in keys]
+        return [earlier_state or state for earlier_state in earlier_states]
 
     def _build_examples(self, writes: Sequence[LabelWrite]) -> Examples:
         row_counts = [write.row_count for write in writes]

@@ -3,6 +3,7 @@
 import reprlib
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple
 
 import msgspec
 
@@ -11,35 +12,48 @@ from mirabel.box.serving.inputs import JSON_STEP_BYTES, decode_json, predict_sca
 from mirabel.box.serving.jobs import Steps, wait_for
 from mirabel.box.serving.label_queue import LabelQueue, LabelWrite
 from mirabel.box.serving.label_replies import TIMEOUT_REPLY, LabelReply
-from mirabel.box.serving.outputs import ALL_TASKS
 from mirabel.box.serving.protocol import RequestId
 from mirabel.box.serving.refusals import REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
+from mirabel.box.storage.frame_segments import Record
 from mirabel.box.storage.frames import StoredAnswer
+from mirabel.box.storage.label_tokens import hash_id, hash_token, is_uuid
 from mirabel.box.storage.recent_answers import (
     ANSWER_COUNT_MAX_PER_ID,
     AnsweredRequest,
     RecentAnswers,
 )
-from mirabel.box.storage.request_checksums import (
-    ENTRY_COUNT_MAX_PER_ID,
-    ChecksumEntries,
-    compute_checksum,
-)
 from mirabel.learning.model.spec import TaskSpec
 
-_LOOKUP_COUNT = 256  # ids per search of the stored frames
+_LOOKUP_COUNT = 256  # labels per search of the stored frames
 # After a timeout, the repeat of a stored label is `accepted` for so many labels, then `unknown`.
 _UNREPORTED_COUNT_MAX = 16_384
 
+_ID_PROBLEM = (
+    "an id that is not a UUID may name several frames. Send the answer's parameters.label_token as "
+    '"token", or use UUIDs as request ids, or set unique_request_ids = true in the [server] table '
+    "of the box's configuration if no id ever repeats"
+)
+
 _Answer = AnsweredRequest | StoredAnswer
+_WriteKey = tuple[int, int]  # the hash of a token or an id, and a task's index
 
 
 class _Label(msgspec.Struct, gc=False):
-    id: RequestId
     label: msgspec.Raw
+    token: RequestId | None = None
+    id: RequestId = ""  # ignored beside a token
     task: str | None = None
+
+    def compute_hash(self) -> int:
+        return hash_id(self.id) if self.token is None else hash_token(self.token.encode())
+
+
+class _Match(NamedTuple):
+    answer: _Answer | LabelWrite
+    request_id: str  # empty if the label named a token
+    labels: list[list[int]]  # of each of the body's entries for `answer`
 
 
 class _LabelsRequest(msgspec.Struct, gc=False):
@@ -63,18 +77,21 @@ class LabelEndpoint:
         frames: FrameQueue | None,
         shared_state: SharedState,
         queue: LabelQueue,
+        has_unique_ids: bool,
     ) -> None:
-        self.counts = {"accepted": 0, "unknown": 0, "ambiguous": 0, "dropped": 0}
+        self.counts = {"accepted": 0, "unknown": 0, "ambiguous": 0, "dropped": 0, "refused": 0}
         self._get_tasks = get_tasks
         self._class_counts_min = class_counts_min
         self._answers = answers
         self._frames = frames
         self._shared_state = shared_state
         self._queue = queue
-        # By id and task: the writes that are waiting, or that no reply has reported.
-        self._writes: OrderedDict[tuple[str, int], LabelWrite] = OrderedDict()
+        self._has_unique_ids = has_unique_ids
+        # The writes that are waiting, or that no reply has reported, under each `_list_write_keys`.
+        self._writes: OrderedDict[_WriteKey, LabelWrite] = OrderedDict()
         # These leave `_writes` between two requests, since a search may precede their marks.
-        self._reported_keys: list[tuple[str, int]] = []
+        self._reported_keys: list[_WriteKey] = []
+        self._unmarked_answers: dict[_WriteKey, _Answer] = {}  # of the waiting writes
 
     @property
     def is_writing(self) -> bool:
@@ -82,10 +99,11 @@ class LabelEndpoint:
 
     def read_gauges(self) -> Iterator[tuple[str, str, float]]:
         yield "label_store_bytes", "Requests that await a label.", self._answers.byte_count
-        if store := self._frames and self._frames.get_store():
+        if self._frames and (store := self._frames.get_store()):
             yield "stored_frames_bytes", "The size of the stored frames.", store.count_bytes()
             yield "stored_requests", "Requests stored since the start.", store.stored_count
-            yield "unstored_requests", "Those of which only the id was.", store.skipped_count
+            unstored_count = store.skipped_count + self._frames.overflow_count
+            yield "unstored_requests", "Requests whose frames were not kept.", unstored_count
 
     def apply_labels(self, head: RequestHead, body: Body, reply: LabelReply) -> Steps[LabelReply]:
         """Fill in the counts and the writes of `reply`. Only one call may be in progress.
@@ -94,7 +112,7 @@ class LabelEndpoint:
         """
         while self._reported_keys:
             self._writes.pop(self._reported_keys.pop(), None)
-        while len(self._writes) > _UNREPORTED_COUNT_MAX:
+        while len(self._writes) > 2 * _UNREPORTED_COUNT_MAX:
             self._writes.popitem(last=False)
         body = yield from decompress_body(head, body)
         yield predict_scan_duration(len(body))
@@ -102,26 +120,28 @@ class LabelEndpoint:
         counts, tasks = reply.counts, self._get_tasks()
         has_model = bool(self._shared_state.get_serving_version())
         task_indices = {task.name: index for index, task in tasks.items()}
-        matches: dict[tuple[str, int], tuple[_Answer | LabelWrite, list[list[int]]]] = {}
+        matches: dict[_WriteKey, _Match] = {}
+        entry_count = len(entries)
         entries.reverse()
         while entries:  # a part at a time, which also frees them in small steps
             part = [entries.pop() for _ in range(min(len(entries), _LOOKUP_COUNT))]
-            request_ids = {entry.id for entry in part}
-            # This search is first, so that the second finds every answer that has an entry here.
-            checksums_by_id = self._answers.checksums.find_entries(list(request_ids))
-            yield 0.0
-            answers_by_id = yield from self._find_answers(request_ids)
+            hashes = []
             for entry in part:
+                yield 0.0
+                self._check_reference(entry, entry_count)
+                hashes.append(entry.compute_hash())
+            found = yield from self._find_answers(dict(zip(hashes, part, strict=True)))
+            for entry, entry_hash in zip(part, hashes, strict=True):
                 yield 0.0
                 if entry.task is not None and entry.task not in task_indices:
                     _require_model(has_model)
                     name = reprlib.repr(entry.task)
                     raise _create_error(entry, f"task {name} is not one of {list(task_indices)}")
-                if answers_by_id is None:
+                if (answers := found[entry_hash]) is None:
                     counts["dropped"] += 1
                     continue
                 task_index = task_indices.get(entry.task or "")
-                match = yield from self._match_label(entry.id, answers_by_id[entry.id], task_index)
+                match = yield from self._match_label(entry_hash, answers, task_index)
                 if isinstance(match, str):
                     counts[match] += 1
                     continue
@@ -130,12 +150,6 @@ class LabelEndpoint:
                     _require_model(has_model)
                     counts["unknown"] += 1
                     continue
-                if checksums := checksums_by_id.get(entry.id):
-                    name = tasks[task_index].name
-                    result = yield from self._check_unanswered_frames(entry, name, match, checksums)
-                    if result:
-                        counts[result] += 1
-                        continue
                 try:
                     count_min = self._class_counts_min.get(task_index)
                     labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
@@ -145,13 +159,15 @@ class LabelEndpoint:
                         continue
                     _require_model(has_model)
                     raise
-                matches.setdefault((entry.id, task_index), (answer, []))[1].append(labels)
-        for (request_id, task_index), (answer, (labels, *repeats)) in matches.items():
+                key = (_get_token_hash(answer), task_index)
+                request_id = entry.id if entry.token is None else ""
+                matches.setdefault(key, _Match(answer, request_id, [])).labels.append(labels)
+        for key, (answer, request_id, (labels, *repeats)) in matches.items():
             yield 0.0
             if any(other != labels for other in repeats):
                 counts["ambiguous"] += 1 + len(repeats)
                 continue
-            write = yield from self._apply_label(request_id, task_index, answer, labels)
+            write = yield from self._apply_label(key, request_id, answer, labels)
             if isinstance(write, str):
                 counts[write] += 1 + len(repeats)
                 continue
@@ -164,12 +180,17 @@ class LabelEndpoint:
         """Count the labels that have reached the disk, and mark their answers."""
         marks, writes = [], self._queue.poll_writes()
         for write in writes:
-            key, inputs, write.inputs = (write.request_id, write.task_index), write.inputs, b""
+            inputs, write.inputs = write.inputs, b""
+            answer = self._unmarked_answers.pop((write.token_hash, write.task_index))
             if write.state in ("failed", "uncertain"):
-                self._writes.pop(key, None)
+                for key in _list_write_keys(write):
+                    self._writes.pop(key, None)
                 continue
-            marks.append(key)
-            self._answers.mark_labelled(*key)
+            if isinstance(answer, AnsweredRequest):
+                answer.labelled_tasks |= 1 << write.task_index
+            if self._frames:
+                id_hash = _get_id_hash(answer)
+                marks.append(Record(id_hash, write.task_index, token_hash=write.token_hash))
             row_bytes = len(inputs) // write.row_count
             for row, label in enumerate(write.labels if write.state == "stored" else ()):
                 self._shared_state.record_label(
@@ -197,84 +218,74 @@ class LabelEndpoint:
         for write, _ in reply.writes:
             if write.state == "stored" and not write.is_reported:
                 write.is_reported = True
-                self._reported_keys.append((write.request_id, write.task_index))
+                self._reported_keys += _list_write_keys(write)
                 counts["accepted"] += 1
                 counts["unknown"] -= 1
         for name, count in counts.items():
             self.counts[name] += count
         return encode_reply({"accepted": 0, "unknown": 0, **+counts})
 
-    def _find_answers(
-        self, request_ids: set[str]
-    ) -> Steps[dict[str, dict[int, list[_Answer]]] | None]:
-        """Return the answers by id and task, newest first, or None if the stored frames fail."""
-        # No step ends between these searches, so they cover the same requests.
-        recent = {request_id: self._answers.find_requests(request_id) for request_id in request_ids}
-        evicted = self._answers.find_evicted_tasks(list(request_ids))
-        stored: dict[str, list[StoredAnswer]] | None = {}
-        if self._frames:
-            future = self._frames.submit(lambda store: store.find_answers(list(request_ids)))
-            stored = yield from wait_for(future)
-        if stored is None:
-            return None
-        found = {}
-        for request_id, requests in recent.items():
+    def _check_reference(self, entry: _Label, entry_count: int) -> None:
+        """Raise unless `entry` can name only one frame. The body has `entry_count` entries."""
+        if entry.token is not None:
+            return
+        if not entry.id:
+            raise HttpError(400, 'a label has neither "token" nor "id"; no label was accepted')
+        if not (self._has_unique_ids or is_uuid(entry.id)):
+            self.counts["refused"] += entry_count
+            raise _create_error(entry, _ID_PROBLEM)
+
+    def _find_answers(self, entries: dict[int, _Label]) -> Steps[dict[int, list[_Answer] | None]]:
+        """Return the answers for each hash, newest first, or None if the stored frames fail."""
+        found: dict[int, list[_Answer] | None] = {}
+        for entry_hash, entry in entries.items():
             yield 0.0
-            for task_index in evicted.get(request_id, ()):
-                requests.append(AnsweredRequest(request_id, (task_index,), b"", [], 0, 0))
-            found[request_id] = _merge_answers(requests, stored.get(request_id, []))
+            if entry.token and (requests := self._answers.find_by_token(entry.token.encode())):
+                found[entry_hash] = [*requests]
+        missing_hashes = [entry_hash for entry_hash in entries if entry_hash not in found]
+        stored_by_hash: dict[int, list[StoredAnswer] | None] | None = {}
+        if self._frames and missing_hashes:
+            future = self._frames.submit(lambda store: store.find_answers(missing_hashes))
+            stored_by_hash = yield from wait_for(future)
+        # An id's search of the memory is last, so a request in both stores gets its mark in both.
+        for entry_hash in missing_hashes:
+            yield 0.0
+            entry = entries[entry_hash]
+            stored = None if stored_by_hash is None else stored_by_hash.get(entry_hash, [])
+            requests = self._answers.find_by_id(entry.id) if entry.token is None else []
+            token_hashes = set(map(_get_token_hash, requests[:ANSWER_COUNT_MAX_PER_ID]))
+            others = [item for item in stored or () if item.record.token_hash not in token_hashes]
+            found[entry_hash] = None if stored is None else [*requests, *others]
         return found
 
     def _match_label(
-        self, request_id: str, answers_by_task: dict[int, list[_Answer]], task_index: int | None
+        self, entry_hash: int, answers: list[_Answer], task_index: int | None
     ) -> Steps[tuple[int, _Answer | LabelWrite] | str]:
         """Return the task and its newest answer or earlier write, or how the label is counted.
 
-        An id may repeat, as in a client's retry, only if all of its frames are known to be equal.
+        An id has several answers for one task after a client's retry. Their frames must be equal.
         """
-        if sum(map(len, answers_by_task.values())) >= ANSWER_COUNT_MAX_PER_ID:
+        if len(answers) >= ANSWER_COUNT_MAX_PER_ID:
             return "ambiguous"
         if task_index is None:
-            if len(answers_by_task) != 1:
-                return "ambiguous" if answers_by_task else "unknown"
-            (task_index,) = answers_by_task
-        if task_index not in answers_by_task:
-            return "unknown"
-        newest, *earlier = answers_by_task[task_index]
-        if earlier:
-            inputs, _ = yield from self._read_rows(newest, task_index)
-            if not inputs:
-                return "ambiguous"
-            for answer in earlier:
-                if (yield from self._read_rows(answer, task_index))[0] != inputs:
+            indices = {index for answer in answers for index in answer.task_indices} or {
+                index for index in self._get_tasks() if (entry_hash, index) in self._writes
+            }
+            if len(indices) != 1:
+                return "ambiguous" if indices else "unknown"
+            (task_index,) = indices
+        answers = [answer for answer in answers if task_index in answer.task_indices]
+        if len(answers) > 1:
+            inputs, _ = yield from self._read_rows(answers[0], task_index)
+            for answer in answers[1:]:
+                if not inputs or (yield from self._read_rows(answer, task_index))[0] != inputs:
                     return "ambiguous"
-        if write := self._writes.get((request_id, task_index)):
-            return task_index, write
-        if any(answer.labelled_tasks >> task_index & 1 for answer in (newest, *earlier)):
+        for key_hash in (entry_hash, *map(_get_token_hash, answers)):
+            if write := self._writes.get((key_hash, task_index)):
+                return task_index, write
+        if not answers or any(answer.labelled_tasks >> task_index & 1 for answer in answers):
             return "unknown"
-        return (task_index, newest) if newest.row_count else "unknown"
-
-    def _check_unanswered_frames(
-        self,
-        entry: _Label,
-        task_name: str,
-        match: tuple[int, _Answer | LabelWrite],
-        checksums: ChecksumEntries,
-    ) -> Steps[str | None]:
-        """Return how `entry` is counted if it may be for a request that got no answer."""
-        (task_index, answer), model_names = match, (task_name, ALL_TASKS)
-        if isinstance(answer, LabelWrite):
-            return None
-        if len(checksums.entries) >= ENTRY_COUNT_MAX_PER_ID or (
-            entry.task is None and checksums.has_other_model(model_names)
-        ):
-            return "ambiguous"
-        if not (unanswered := checksums.find_unanswered_checksums(model_names, task_index)):
-            return None
-        inputs, _ = yield from self._read_rows(answer, task_index)
-        if not inputs:
-            return "unknown"
-        return None if unanswered == {compute_checksum(inputs)} else "ambiguous"
+        return task_index, answers[0]
 
     def _is_verified(self, answer: _Answer | LabelWrite, task_index: int) -> Steps[bool]:
         """A stored answer's task and row count may be damaged, unless its checksum holds."""
@@ -293,40 +304,39 @@ class LabelEndpoint:
         return (future and (yield from wait_for(future))) or (b"", [])
 
     def _apply_label(
-        self, request_id: str, task_index: int, answer: _Answer | LabelWrite, labels: list[int]
+        self, key: _WriteKey, request_id: str, answer: _Answer | LabelWrite, labels: list[int]
     ) -> Steps[LabelWrite | str]:
         """Return the write that decides how the label is counted, or how it is counted."""
         if isinstance(answer, LabelWrite):
             return answer
+        token_hash, task_index = key
         inputs, answers = yield from self._read_rows(answer, task_index)
         if not inputs:
             return "unknown"
         is_wrong = list(map(self._get_tasks()[task_index].is_wrong, answers, labels))
-        write = LabelWrite(
-            request_id, task_index, inputs, labels, is_wrong, answer.version, answer.variant
-        )
+        source = answer.record if isinstance(answer, StoredAnswer) else answer
+        provenance = (source.version, source.variant, token_hash)
+        write = LabelWrite(request_id, task_index, inputs, labels, is_wrong, *provenance)
         if not self._queue.add_write(write):
             return "dropped"
-        self._writes[request_id, task_index] = write
+        self._writes.update(dict.fromkeys(_list_write_keys(write), write))
+        self._unmarked_answers[key] = answer
         return write
 
 
-def _merge_answers(
-    recent: list[AnsweredRequest], stored: list[StoredAnswer]
-) -> dict[int, list[_Answer]]:
-    """Both stores drop their oldest requests first, so their i-th newest are the same request."""
-    merged: dict[int, list[_Answer]] = {}
-    for request in recent[:ANSWER_COUNT_MAX_PER_ID]:
-        for task_index in request.task_indices:
-            merged.setdefault(task_index, []).append(request)
-    indices: dict[int, int] = {}
-    for answer in stored:
-        answers = merged.setdefault(answer.task_index, [])
-        index = indices[answer.task_index] = indices.get(answer.task_index, -1) + 1
-        twin = answers[index] if index < len(answers) else None
-        if not (isinstance(twin, AnsweredRequest) and twin.inputs):
-            answers[index : index + 1] = [answer]
-    return merged
+def _get_token_hash(answer: _Answer | LabelWrite) -> int:
+    if isinstance(answer, AnsweredRequest):
+        return hash_token(answer.token)
+    return answer.record.token_hash if isinstance(answer, StoredAnswer) else answer.token_hash
+
+
+def _get_id_hash(answer: _Answer) -> int:
+    return answer.record.id_hash if isinstance(answer, StoredAnswer) else hash_id(answer.id)
+
+
+def _list_write_keys(write: LabelWrite) -> list[_WriteKey]:
+    hashes = [write.token_hash, *([hash_id(write.request_id)] if write.request_id else [])]
+    return [(value, write.task_index) for value in hashes]
 
 
 def _encode_labels(
@@ -357,4 +367,5 @@ def _require_model(has_model: bool) -> None:
 
 
 def _create_error(entry: _Label, problem: str) -> HttpError:
-    return HttpError(400, f"id {reprlib.repr(entry.id)}: {problem}; no label was accepted")
+    name, value = ("id", entry.id) if entry.token is None else ("token", entry.token)
+    return HttpError(400, f"{name} {reprlib.repr(value)}: {problem}; no label was accepted")

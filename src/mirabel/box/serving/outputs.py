@@ -60,14 +60,20 @@ def list_outputs(spec: ModelSpec, model_name: str) -> list[Output]:
 
 
 @functools.lru_cache(maxsize=4)
-def encode_provenance(version: int, variant: int, precision: str, is_adapted: bool) -> bytes:
-    """Return the fields of an answer that name the weights."""
+def encode_provenance(
+    version: int, variant: int, precision: str, is_adapted: bool
+) -> tuple[bytes, bytes]:
+    """Return the fields of an answer that name the weights, without and with a label token.
+
+    In the second, `%b` stands for the token.
+    """
     parameters: dict[str, object] = {"model_variant": variant}
     if precision != "fp32":
         parameters["precision"] = precision
     if is_adapted:
         parameters["adapted"] = True
-    return b'"%d","parameters":%b' % (version, _encode_json(parameters))
+    fields = b'"%d","parameters":%b' % (version, _encode_json(parameters))
+    return fields, fields[:-1] + b',"label_token":"%b"}'
 
 
 class Layout:

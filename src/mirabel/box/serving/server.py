@@ -218,7 +218,6 @@ class _Server:
             if now_s >= self._check_at_s and not self._enforce_timeouts(now_s):
                 break
         self._close_connections()
-        self._frontend.save_checksums()
 
     def _close_connections(self) -> None:
         """A close with unread input is a reset, which could destroy the last reply."""

@@ -16,6 +16,10 @@ class ServerSettings(Settings, frozen=True):
     # file, unless `allow_anonymous_labels` is set for a network that only trusted clients reach.
     label_credential_file: Path | None = None
     allow_anonymous_labels: bool = False
+    # Lets a label name its frame by any request id, not only by a token or a UUID. Off by default:
+    # if an id repeats, its label can train another frame. Turn it on where the labels' source never
+    # sees the answers and no id repeats, even after a reboot. See journal/label-tokens.md.
+    unique_request_ids: bool = False
 
     body_bytes_max: PositiveInt | None = None  # the default depends on the input's size
     header_bytes_max: PositiveInt = 16 << 10

@@ -1,7 +1,5 @@
 """Find the positions of 64-bit hashes in a growing list, in logarithmic time and 12 bytes each."""
 
-from collections.abc import Callable
-
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -24,21 +22,10 @@ class HashIndex:
             self._merge_hashes(np.array(self._unsorted_hashes, np.uint64))
             self._unsorted_hashes.clear()
 
-    def list_hashes(self) -> NDArray[np.uint64]:
-        """Return the hashes in the order of their positions."""
-        hashes = np.empty_like(self._sorted_hashes)
-        hashes[self._sorted_positions] = self._sorted_hashes
-        return np.concatenate([hashes, np.array(self._unsorted_hashes, np.uint64)])
-
-    def find_positions(
-        self, hashes: NDArray[np.uint64], count_max: int = 2**32
-    ) -> dict[int, list[int]]:
-        """Return the ascending positions of each distinct `hashes[i]` that has any, by `i`.
-
-        Positions after the first `count_max` may be left out.
-        """
+    def find_positions(self, hashes: NDArray[np.uint64]) -> dict[int, list[int]]:
+        """Return the ascending positions of each distinct `hashes[i]` that has any, by `i`."""
         starts = self._sorted_hashes.searchsorted(hashes, "left")
-        stops = np.minimum(self._sorted_hashes.searchsorted(hashes, "right"), starts + count_max)
+        stops = self._sorted_hashes.searchsorted(hashes, "right")
         found = {
             index: self._sorted_positions[starts[index] : stops[index]].tolist()
             for index in np.flatnonzero(stops > starts).tolist()
@@ -48,14 +35,6 @@ class HashIndex:
             if value in indices:
                 found.setdefault(indices[value], []).append(position)
         return found
-
-    def select_positions(
-        self, match_hashes: Callable[[NDArray[np.uint64]], NDArray[np.bool_]]
-    ) -> list[int]:
-        """Return the positions of the hashes that match, in no particular order."""
-        positions = self._sorted_positions[match_hashes(self._sorted_hashes)]
-        indices = np.flatnonzero(match_hashes(np.array(self._unsorted_hashes, np.uint64)))
-        return [*positions.tolist(), *(len(self._sorted_hashes) + indices).tolist()]
 
     def _merge_hashes(self, hashes: NDArray[np.uint64]) -> None:
         order = hashes.argsort(kind="stable")

@@ -2,22 +2,19 @@
 
 import zlib
 from collections import deque
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
-from mirabel.box.storage.evicted_ids import EvictedIds
-from mirabel.box.storage.request_checksums import RequestChecksums
 from mirabel.learning.model.model import Model
 
-# Bounds the work of one label. An id with so many answers, over all tasks, is ambiguous.
+# Bounds the work of one label. An id with so many answers is ambiguous.
 ANSWER_COUNT_MAX_PER_ID = 256
 
 _GENERATION_COUNT = 8
-_REQUEST_OVERHEAD_BYTES = 320
-# One id in this many waits in a separate store, of this share of the bytes, and so for longer.
-_SAMPLED_ID_INTERVAL = 24
+_REQUEST_OVERHEAD_BYTES = 384
+# One frame in this many waits in a separate store, of this share of the bytes, and so for longer.
+_SAMPLE_INTERVAL = 24
 _SAMPLE_BYTES_FRACTION = 1 / 8
 # By default the store holds the default `label_timeout_s` of a surge of 250 frames a second, within
 # these bounds. The sample and the generation that is evicted take a quarter of the rows.
@@ -28,9 +25,11 @@ _DEFAULT_BYTES_MAX = 256 << 20
 
 
 class AnsweredRequest(msgspec.Struct, gc=False):
+    token: bytes
     id: str
+    has_unique_id: bool  # a label may name the request by `id`
     task_indices: tuple[int, ...]
-    inputs: bytes | bytearray  # empty if the frame is not kept
+    inputs: bytes | bytearray
     answers: list[int]  # by task, then by row
     version: int
     variant: int
@@ -54,17 +53,17 @@ def compute_default_bytes(model: Model) -> int:
 class _Generation:
     started_at_s: float
     byte_count: int = 0
-    requests: dict[str, list[AnsweredRequest]] = field(default_factory=dict)  # oldest first
+    by_token: dict[bytes, AnsweredRequest] = field(default_factory=dict)
+    by_id: dict[str, list[AnsweredRequest]] = field(default_factory=dict)  # oldest first
 
 
 class _GenerationStore:
-    """Eviction drops the oldest generation, and keeps only its ids."""
+    """Eviction drops the oldest generation."""
 
-    def __init__(self, bytes_max: int, timeout_s: float, evicted_ids: EvictedIds) -> None:
+    def __init__(self, bytes_max: int, timeout_s: float) -> None:
         self._bytes_max = bytes_max
         self._timeout_s = timeout_s
         self._generations: deque[_Generation] = deque()  # newest first
-        self._evicted_ids = evicted_ids
         self.byte_count = 0
 
     def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
@@ -76,9 +75,11 @@ class _GenerationStore:
         ):
             self.evict_expired(now_s)
             generations.appendleft(_Generation(now_s))
-        requests_by_id, byte_count = generations[0].requests, 0
+        by_token, by_id, byte_count = generations[0].by_token, generations[0].by_id, 0
         for request in requests:
-            requests_by_id.setdefault(request.id, []).append(request)
+            by_token[request.token] = request
+            if request.has_unique_id:
+                by_id.setdefault(request.id, []).append(request)
             byte_count += len(request.id) + len(request.inputs) + 8 * len(request.answers)
         byte_count += _REQUEST_OVERHEAD_BYTES * len(requests)
         generations[0].byte_count += byte_count
@@ -91,33 +92,30 @@ class _GenerationStore:
         while self._generations and self._generations[-1].started_at_s < expired_before_s:
             self._evict_generation()
 
-    def find_requests(self, request_id: str) -> list[AnsweredRequest]:
+    def find_by_token(self, token: bytes) -> list[AnsweredRequest]:
+        return [item.by_token[token] for item in self._generations if token in item.by_token]
+
+    def find_by_id(self, request_id: str) -> list[AnsweredRequest]:
         return [
             request
             for generation in self._generations
-            for request in generation.requests.get(request_id, [])[-ANSWER_COUNT_MAX_PER_ID:][::-1]
+            for request in generation.by_id.get(request_id, [])[-ANSWER_COUNT_MAX_PER_ID:][::-1]
         ]
 
     def _evict_generation(self) -> None:
-        evicted = self._generations.pop()
-        self.byte_count -= evicted.byte_count
-        for requests in evicted.requests.values():
-            for request in requests:
-                self._evicted_ids.add_id(request.id, request.task_indices)
+        self.byte_count -= self._generations.pop().byte_count
 
 
 class RecentAnswers:
-    """If labels come later than the memory lasts, those of a sample of the ids still match.
+    """If labels come later than the memory lasts, those of a sample of the frames still match.
 
-    The id alone decides which store has a request, so all requests with one id are in the same.
+    A unique id decides which store has a request, so all requests for its frame are in the same.
     """
 
     def __init__(self, bytes_max: int, timeout_s: float) -> None:
         sample_bytes = int(_SAMPLE_BYTES_FRACTION * bytes_max)
-        self.checksums = RequestChecksums()
-        self._evicted_ids = EvictedIds()
-        self._sample = _GenerationStore(sample_bytes, timeout_s, self._evicted_ids)
-        self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s, self._evicted_ids)
+        self._sample = _GenerationStore(sample_bytes, timeout_s)
+        self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s)
 
     @property
     def byte_count(self) -> int:
@@ -126,28 +124,21 @@ class RecentAnswers:
     def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
         others = []
         for request in requests:
-            if _is_sampled(request.id):
-                self._sample.add_requests([request], now_s)
-            else:
+            key = request.id.encode() if request.has_unique_id else request.token
+            if zlib.crc32(key) % _SAMPLE_INTERVAL:
                 others.append(request)
+            else:
+                self._sample.add_requests([request], now_s)
         self._others.add_requests(others, now_s)
 
     def evict_expired(self, now_s: float) -> None:
         self._sample.evict_expired(now_s)
         self._others.evict_expired(now_s)
 
-    def find_requests(self, request_id: str) -> list[AnsweredRequest]:
-        """Return the requests with `request_id`, newest first."""
-        return (self._sample if _is_sampled(request_id) else self._others).find_requests(request_id)
+    def find_by_token(self, token: bytes) -> list[AnsweredRequest]:
+        """Return the request with `token`, or an empty list."""
+        return self._others.find_by_token(token) or self._sample.find_by_token(token)
 
-    def find_evicted_tasks(self, request_ids: Sequence[str]) -> dict[str, list[int]]:
-        """Return the task of each evicted answer. These are older than those of `find_requests`."""
-        return self._evicted_ids.find_task_indices(request_ids, ANSWER_COUNT_MAX_PER_ID)
-
-    def mark_labelled(self, request_id: str, task_index: int) -> None:
-        for request in self.find_requests(request_id):
-            request.labelled_tasks |= 1 << task_index
-
-
-def _is_sampled(request_id: str) -> bool:
-    return zlib.crc32(request_id.encode()) % _SAMPLED_ID_INTERVAL == 0
+    def find_by_id(self, request_id: str) -> list[AnsweredRequest]:
+        """Return the requests with `request_id` and `has_unique_id`, newest first."""
+        return self._others.find_by_id(request_id) or self._sample.find_by_id(request_id)

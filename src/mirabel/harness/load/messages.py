@@ -24,7 +24,20 @@ _DEVICE_TIME_PATTERN = re.compile(
     rb"^mirabel_box_(serving|training)_seconds_total (\S+)", re.MULTILINE
 )
 
-LabelEntry = tuple[int, str, object]  # a request's id, a task and its label
+
+class LabelEntry(msgspec.Struct, omit_defaults=True, gc=False):
+    task: str
+    label: object
+    token: str | None = None
+    id: str | None = None  # for a server that issues no tokens, such as a box of 0.4.0
+
+
+class _Parameters(msgspec.Struct, frozen=True, gc=False):
+    label_token: str | None = None
+
+
+class _TokenAnswer(msgspec.Struct, gc=False):
+    parameters: _Parameters = _Parameters()
 
 
 class _Output(msgspec.Struct, gc=False):
@@ -42,6 +55,7 @@ class _Refusal(msgspec.Struct, gc=False):
 
 
 _decode_answer = msgspec.json.Decoder(_Answer).decode
+_decode_token_answer = msgspec.json.Decoder(_TokenAnswer).decode
 _decode_refusal = msgspec.json.Decoder(_Refusal).decode
 
 
@@ -121,10 +135,15 @@ def must_post_again(status: int, body: bytes) -> bool:
     return status in (STATUS_NO_CONNECTION, STATUS_NO_REPLY, STATUS_REFUSED, 504)
 
 
+def create_label_entry(answer: bytes, request_id: int, task: str, label: object) -> LabelEntry:
+    """`answer` is a body that `parse_reply` has accepted. Only labelled answers are read twice."""
+    token = _decode_token_answer(answer).parameters.label_token
+    return LabelEntry(task, label, token, None if token else str(request_id))
+
+
 def encode_labels(labels: list[LabelEntry]) -> bytes:
     """Encode a request to /v1/labels."""
-    entries = [{"id": str(key), "task": task, "label": label} for key, task, label in labels]
-    body = msgspec.json.encode({"labels": entries})
+    body = msgspec.json.encode({"labels": labels})
     head = b"POST /v1/labels HTTP/1.1\r\nHost: box\r\nContent-Length: %d\r\n\r\n" % len(body)
     return head + body
 

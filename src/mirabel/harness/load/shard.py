@@ -168,7 +168,9 @@ class Shard:
                 )
             )
             if sent_label != NO_LABEL and answer is not None:
-                self._queue_label(box_index, (request_id, task.name, task.decode_label(sent_label)))
+                value = task.decode_label(sent_label)
+                label_entry = messages.create_label_entry(body, request_id, task.name, value)
+                self._queue_label(box_index, label_entry)
 
     def _queue_label(self, box_index: int, entry: messages.LabelEntry) -> None:
         now_ns = time.monotonic_ns()

@@ -1,0 +1,36 @@
+"""The two ways in which a label names its answer: the answer's token, or a unique request id."""
+
+import hashlib
+import itertools
+import re
+import secrets
+from collections.abc import Iterator
+
+# Without hyphens, only the version and the variant distinguish a UUID from a padded counter.
+_UUID = re.compile(
+    r"(?:urn:uuid:|\{)?(?![0-]{36})[0-9a-f]{8}-(?:[0-9a-f]{4}-){3}[0-9a-f]{12}\}?"
+    r"|[0-9a-f]{12}[1-8][0-9a-f]{3}[89ab][0-9a-f]{15}",
+    re.IGNORECASE | re.ASCII,
+)
+
+
+def generate_tokens() -> Iterator[bytes]:
+    """Return an endless series of 28 hexadecimal digits: 64 random bits, and a sequence number.
+
+    Nothing is stored, so no crash or old disk can repeat a token.
+    """
+    return map((b"%016x%%012x" % secrets.randbits(64)).__mod__, itertools.count())
+
+
+def is_uuid(request_id: str) -> bool:
+    """The nil UUID does not count, because it is a common default value."""
+    return len(request_id) >= 32 and _UUID.fullmatch(request_id) is not None
+
+
+def hash_id(request_id: str) -> int:
+    return int.from_bytes(hashlib.blake2b(request_id.encode(), digest_size=8).digest())
+
+
+def hash_token(token: bytes) -> int:
+    """A token and an id with the same text have different hashes."""
+    return int.from_bytes(hashlib.blake2b(token, digest_size=8, person=b"token").digest())
