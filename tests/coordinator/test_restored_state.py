@@ -5,23 +5,19 @@
 
 import asyncio
 import contextlib
-import json
 import shutil
 import sqlite3
 import time
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from mirabel.cluster import operator_client
 from mirabel.cluster.backups import prepare_restore, write_backup
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.publishing import publish_model, replace_gate_data
 from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError, OperationError
-from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.learning.datasets.datasets import write_dataset
@@ -70,6 +66,7 @@ async def test_every_piece_of_state_has_a_rule_for_a_restore(replica):
     """New state needs a rule in `seed_from_backup`, a test, and an entry here."""
     assert set(Head.__struct_fields__) == {
         *("format", "task_weights"),  # kept
+        *("shares_small_steps", "has_earlier_small_steps"),  # kept, unless turned off since
         *("sequence", "round", "current", "catalog", "command_count"),  # renumbered
         *("frozen", "refuses_uploads", "remaining_s", "last_command_id"),  # reset
     }
@@ -259,19 +256,14 @@ async def test_command_from_before_the_restore_is_refused(replica):
     assert (await replica.send_request("POST", f"/v1/admin/resume?revision={revision}"))[0] == 409
 
 
-async def test_parked_boxes_still_count(replica):
+async def test_parked_boxes_stay_listed(replica):
     for box_id in ("box-a", "box-b", "box-c"):
-        await send_report(replica, box_id)  # with no software version, as release 0.1.0 does
+        await send_report(replica, box_id)
     await save_backup(replica)
-    version = await restore_backup(replica)
+    await restore_backup(replica)
     await replica.stop()  # before it has written its own file of reports
     await replica.start()
     assert set(await describe_boxes(replica)) == {"box-a", "box-b", "box-c"}
-    await asyncio.to_thread(replica.operator.resume_fleet)
-    await replica.send_upload(replica.create_upload("box-a", version + 1, version))
-    assert (await replica.decide_round(version + 1)).reason == "too_few_contributors"
-    with pytest.raises(OperationError, match=r"runs 0\.1\.0"):
-        await publish_tasks(replica, TaskSpec("weather", 3), force=False)
 
 
 async def test_backup_and_restore_need_no_clock(replica, monkeypatch):
@@ -294,17 +286,13 @@ async def test_update_may_name_a_version_from_a_restore_by_an_earlier_release(re
     assert (await replica.send_upload(upload)).digest == upload.digest
 
 
-async def test_boxes_that_had_not_reported_before_the_backup_count(replica, tmp_path):
+async def test_boxes_that_had_not_reported_before_the_backup_are_listed(replica, tmp_path):
     for box_id in ("box-a", "box-b", "box-c"):
         (directory := replica.layout.get_config_file(box_id).parent).mkdir()
         (directory / "credential").write_text(replica.issue_credential(box_id))
     await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
     await restore_replica(replica, tmp_path / "backup.zip")
-    await asyncio.to_thread(replica.operator.resume_fleet)
-    round_number, version = await replica.get_open_round()
-    await replica.send_upload(replica.create_upload("box-a", round_number, version))
-    manifest = await replica.decide_round(round_number)
-    assert [item.reason for item in manifest.rejected] == ["too_few_contributors"]
+    assert set(await describe_boxes(replica)) == {"box-a", "box-b", "box-c"}
 
 
 @contextlib.contextmanager
@@ -361,23 +349,6 @@ async def test_commit_of_a_restore_has_the_time_of_the_command(replica):
     assert [item.version for item in manifests] == [version]
 
 
-async def test_box_that_another_directory_enrolled_counts_once_it_calls(replica):
-    await save_backup(replica)
-    credentials = [
-        json.loads((await replica.send_request("POST", f"/v1/admin/enroll/{box_id}"))[1])
-        for box_id in ("box-b", "box-c")
-    ]
-    await restore_backup(replica)
-    for enrollment in credentials:
-        headers = {"Authorization": f"Bearer {enrollment['credential']}"}
-        assert (await replica.send_request("GET", "/v1/versions/1", headers=headers))[0] == 401
-    await asyncio.to_thread(replica.operator.resume_fleet)
-    round_number, version = await replica.get_open_round()
-    await replica.send_upload(replica.create_upload("box-a", round_number, version))
-    manifest = await replica.decide_round(round_number)
-    assert [item.reason for item in manifest.rejected] == ["too_few_contributors"]
-
-
 @pytest.mark.parametrize("role", ["viewer", "operator"])
 @pytest.mark.parametrize("backup_step", ["first", "before_spare", "after_spare", "last"])
 async def test_no_backup_revives_a_credential_that_this_directory_replaced(
@@ -415,26 +386,6 @@ async def test_no_backup_revives_a_credential_that_this_directory_replaced(
         await restore_replica(replica, directory / f"{backup_step}.zip", first_version)
         assert [await get_status(item) for item in replaced] == [401, 401]
         assert await get_status(credential_file.read_text().strip()) == 204
-
-
-async def test_tag_that_a_replica_of_0_3_0_answered_is_not_undone_by_an_older_record(
-    replica, monkeypatch
-):
-    await asyncio.to_thread(replica.operator.enroll_box, "box-b", ["depot=north"])
-    create_index = MaintenanceRoutes._create_index
-
-    async def create_old_index(*arguments):
-        return replace(await create_index(*arguments), fleet_revision=(0, 0))
-
-    _, generation = await replica.send_request("GET", "/v1/admin/generation/box-b")
-    with monkeypatch.context() as patch:
-        patch.setattr(MaintenanceRoutes, "_create_index", create_old_index)
-        patch.setattr(operator_client, "_split_reply", lambda *_: (b"{}", None))
-        patch.setattr(replica.operator, "_read_box_record", lambda _: int(generation))
-        await asyncio.to_thread(replica.operator.tag_box, "box-b", ["depot=south"])
-        await save_backup(replica)
-    await restore_backup(replica)
-    assert await describe_boxes(replica) == {"box-b": (False, {"depot": "south"})}
 
 
 async def test_later_task_that_conflicts_with_the_backups_gate_data_stops_no_round(replica):

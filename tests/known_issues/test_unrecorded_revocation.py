@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 
+from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import OperationError
 from tests.coordinator.api.conftest import replica as replica
-from tests.coordinator.api.test_small_fleet_steps import back_up_fleet
 from tests.support.coordinators import restore_replica
 from tests.support.known_issues import mark_known_issue
 
@@ -21,7 +21,8 @@ async def test_revocation_whose_command_ends_after_the_write_survives_a_restore(
             send_with_failover(method, *arguments)
         raise OperationError("no coordinator succeeded")
 
-    await back_up_fleet(replica, tmp_path / "backup.zip", "a")
+    await asyncio.to_thread(replica.operator.tag_box, "a", ["depot=north"])
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
     with monkeypatch.context() as patch, contextlib.suppress(OperationError):
         patch.setattr(replica.operator, "send_with_failover", discard_reply)
         await asyncio.to_thread(replica.operator.revoke_box, "a")

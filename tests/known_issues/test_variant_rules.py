@@ -57,7 +57,7 @@ def test_four_boxes_with_one_drift_on_two_private_variants_share_a_step():
 @mark_known_issue("a private continuation evicts no public variant while a private one exists")
 def test_second_box_that_returns_to_a_drift_alone_learns():
     base = create_base({}, {}, {}, {"private_box_ids": frozenset({"first"})})
-    base = base._replace(box_count=17, serving_counts={1: 1, 4: 1})
+    base = base._replace(serving_counts={1: 1, 4: 1})
     assert close_round(CLOSER, base, create_updates("second", 1, 1)).rejected == {}
 
 
@@ -72,7 +72,7 @@ def test_six_boxes_with_one_drift_and_different_class_mixes_form_one_group():
 
 @mark_known_issue("a box that misses three rounds cannot be distinguished from one that has left")
 def test_absence_of_three_rounds_does_not_split_a_variant_of_three_boxes():
-    base = create_base({"contributor_count": 3})._replace(box_count=3, serving_counts={1: 2})
+    base = create_base({"contributor_count": 3})._replace(serving_counts={1: 2})
     rejected_versions, skip_reasons = {}, []
     for index in range(3):
         base = base._replace(skipped_round_count=index, rejected_versions=rejected_versions)

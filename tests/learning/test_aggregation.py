@@ -28,7 +28,7 @@ MODEL = load_small_model()
 DPP = get_policy("dpp")
 SINGLE = get_policy("dpp", {"variants.enabled": False})
 PLAIN = get_policy("lazy-fedavg", {"aggregation.server_learning_rate": 1, "codec.delta_bits": 32})
-BASE = BaseVersion(1, VariantTable(), {0: train_small_model()})
+BASE = BaseVersion(1, VariantTable(), {0: train_small_model()}, shares_small_steps=True)
 WEIGHTS = BASE.weights[0]
 
 
@@ -121,7 +121,10 @@ def test_a_scaled_update_is_counted_with_a_clipped_norm(honest_count):
 def test_a_huge_update_among_empty_ones_neither_blocks_nor_harms(idle_examples):
     payloads = [create_random_update(MODEL, 0, deviation=1e4)]
     empty = encode_constant(0, idle_examples)
-    assert close_payloads(DPP, payloads + [empty] * 7).skip_reason == "too_few_contributors"
+    base = BASE._replace(shares_small_steps=False)
+    assert (
+        close_payloads(DPP, payloads + [empty] * 7, base=base).skip_reason == "too_few_contributors"
+    )
     payloads.append(empty)  # a fleet of two boxes learns from one
     result = close_payloads(DPP, payloads, create_data(300, 1))
     assert result.counted["0"].note == "norm_clipped"

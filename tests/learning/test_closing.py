@@ -131,7 +131,8 @@ def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
 
 
 def test_one_weak_alarm_founds_nothing():
-    result = close_round(CLOSER, create_base(), create_updates("unsure", 1, score=8))
+    base = create_base()._replace(shares_small_steps=True)
+    result = close_round(CLOSER, base, create_updates("unsure", 1, score=8))
     assert (result.table.variants, result.counted["unsure0"].variant) == ((), 0)
 
 
@@ -202,9 +203,9 @@ def test_a_round_with_more_drifts_than_numbers_is_decided(first):
 
 
 @pytest.mark.parametrize("variant", [0, 1])
-@pytest.mark.parametrize(("box_count", "is_rejected"), [(2, False), (3, True)])
-def test_a_step_of_two_boxes_reaches_no_third(variant, box_count, is_rejected):
-    base = create_base({})._replace(box_count=box_count)
+@pytest.mark.parametrize("is_rejected", [False, True])
+def test_a_step_of_two_boxes_reaches_no_third(variant, is_rejected):
+    base = create_base({})._replace(shares_small_steps=not is_rejected)
     result = close_round(CLOSER, base, create_updates("pair", 2, variant))
     assert result.skip_reason == ("too_few_contributors" if is_rejected else None)
 
@@ -488,7 +489,8 @@ def test_identical_sketches_stay_together_in_at_most_16_clusters(direction_count
 
 def test_a_step_that_raises_an_error_is_not_attributed_to_its_longest_update(monkeypatch):
     monkeypatch.setattr(closing, "apply_step", None)
-    result = close_round(CLOSER, create_base(), create_updates("box", 1))
+    base = create_base()._replace(shares_small_steps=True)
+    result = close_round(CLOSER, base, create_updates("box", 1))
     assert result.rejected == {"box0": "round_skipped"}
 
 
@@ -532,7 +534,7 @@ def test_it_takes_two_boxes_to_add_a_task_to_a_shared_variant(count, expected):
 )
 def test_the_last_boxes_of_a_public_variant_continue_it_in_private(changes, is_forked):
     base = create_base({"task_indices": (1,), "contributor_count": 30})
-    base = base._replace(box_count=6, serving_counts={1: 3})._replace(**changes)
+    base = base._replace(serving_counts={1: 3})._replace(**changes)
     result = close_round(CLOSER, base, create_updates("pair", 2, 1))
     assert result.skip_reason == (None if is_forked else "too_few_contributors")
     if is_forked:
@@ -546,13 +548,13 @@ def test_the_last_boxes_of_a_public_variant_continue_it_in_private(changes, is_f
 @pytest.mark.parametrize("changes", [{}, {"version": 10}, {"skipped_round_count": 1}])
 def test_a_box_that_is_absent_for_up_to_two_rounds_does_not_split_its_variant(changes):
     base = create_base({"contributor_count": 3})
-    base = base._replace(box_count=3, serving_counts={1: 2}, **changes)
+    base = base._replace(serving_counts={1: 2}, **changes)
     result = close_round(CLOSER, base, create_updates("pair", 2, 1))
     assert result.skip_reason == "too_few_contributors"
 
 
 def test_the_last_box_of_a_variant_learns_after_a_commit_of_its_zero_update():
-    counts = {"box_count": 6, "serving_counts": {0: 5, 1: 1}}
+    counts = {"serving_counts": {0: 5, 1: 1}}
     base = create_base({"contributor_count": 3})._replace(**counts)
     payloads = create_updates("last", 1, 1, scale=0) | create_updates("stable", 5)
     base = advance_version(base, close_round(CLOSER, base, payloads))._replace(**counts)
@@ -561,7 +563,7 @@ def test_the_last_box_of_a_variant_learns_after_a_commit_of_its_zero_update():
 
 def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():
     base = create_base({}, {}, {}, {})._replace(serving_counts={1: 2, 2: 5, 3: 5, 4: 5})
-    result = close_round(CLOSER, base._replace(box_count=17), create_updates("pair", 2, 1))
+    result = close_round(CLOSER, base, create_updates("pair", 2, 1))
     assert set(result.rejected.values()) == {"no_free_variant"}
 
 
@@ -569,7 +571,7 @@ def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():
 @pytest.mark.parametrize("count", [1, 2])
 def test_boxes_that_return_to_a_variant_one_by_one_evict_at_most_one_other(private_box_ids, count):
     base = create_base({}, {}, {}, {"private_box_ids": private_box_ids})
-    base = base._replace(box_count=17, serving_counts={1: 1, 4: 1})
+    base = base._replace(serving_counts={1: 1, 4: 1})
     result = close_round(CLOSER, base, create_updates("next", count, 1))
     assert result.skip_reason == ("no_free_variant" if private_box_ids else None)
 

@@ -32,6 +32,7 @@ def create_plan(
     model = load_model(spec)
     model_file = directory / "untrained.safetensors"
     model_file.write_bytes(model.serialize_version(model.initialize_weights(1)))
+    plan_options.setdefault("shares_small_steps", box_count < 3)  # tests upload for a few boxes
     return FleetPlan(
         fleet=FleetSettings(fleet_id="test", model=spec, round_period_s=round_period_s),
         initial_model_file=model_file,

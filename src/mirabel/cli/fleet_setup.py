@@ -9,10 +9,13 @@ from pathlib import Path
 
 from mirabel.box.config import DeviceSettings
 from mirabel.cli.model_setup import create_model
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
 from mirabel.learning.datasets.array_datasets import encode_dataset
 from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset_for_model
+from mirabel.learning.exchange.variants import needs_small_steps
 from mirabel.learning.fitting.acceptance import require_force
 from mirabel.learning.fitting.anchoring import anchor_model_file
 from mirabel.learning.fitting.initial_model import ModelSources
@@ -23,6 +26,11 @@ from mirabel.learning.model.quality import assess_model
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.policy.policies import get_policy, split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
+
+SMALL_STEPS_NOTICE = (
+    "shares_small_steps is on, so that one or two boxes can learn. Every box can reconstruct "
+    "the others' images from their steps; `mirabel small-steps off` ends that"
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -47,9 +55,13 @@ def plan_fleet(
         spec, model_file, validation_file = _create_files(
             options.sources, Path(directory), print_line
         )
-        settings = get_policy(policy_name, policy_overrides).training
-        model, weights, note = anchor_model_file(spec, model_file, validation_file, settings)
+        policy = get_policy(policy_name, policy_overrides)
+        model, weights, note = anchor_model_file(spec, model_file, validation_file, policy.training)
         print_line(note)
+        if needs_small_steps(len(box_ports)) or policy.variants.shares_small_steps:
+            print_line(SMALL_STEPS_NOTICE)
+        elif not box_ports:
+            print_line("To learn with only one or two boxes, run `mirabel small-steps on`")
         if model.anchoring is not None:
             model_file = Path(directory) / "anchored.safetensors"
             model_file.write_bytes(model.serialize_version(weights))
@@ -71,6 +83,24 @@ def plan_fleet(
             ),
             default_device=options.device,
         )
+
+
+def migrate_small_steps(
+    client: OperatorClient, layout: FleetLayout, print_line: Callable[[str], None]
+) -> None:
+    """Store `shares_small_steps` for a local cluster of one or two boxes from before 0.5.0."""
+    box_ids = {path.parent.name for path in layout.list_config_files("box")}
+    if not needs_small_steps(len(box_ids)):
+        return
+    try:
+        if client.read_small_steps().is_stored:
+            return
+        # Revoked boxes count, since they keep their models and may be enrolled again.
+        if needs_small_steps(len(box_ids | {box.id for box in client.list_boxes()})):
+            client.set_small_steps(True)
+            print_line(SMALL_STEPS_NOTICE)
+    except OperationError as error:  # the cluster still serves
+        print_line(f"Cannot check shares_small_steps; see `mirabel status`: {error}")
 
 
 def _create_files(

@@ -91,9 +91,16 @@ def format_fleet_state(state: FleetState) -> str:
     return f"Version {state.model.version} is current{variants}. Round {state.round} {progress}."
 
 
+def format_small_steps(is_shared: bool) -> str:
+    if is_shared:
+        return "shares_small_steps is on: every box can read steps of one or two boxes."
+    return "shares_small_steps is off: a shared step needs three boxes."
+
+
 def print_status(summary: StatusSummary) -> None:
     if summary.fleet:
         _console.print(format_fleet_state(summary.fleet))
+        _console.print(format_small_steps(summary.fleet.shares_small_steps))
     if summary.task_weights:
         _console.print(f"Task weights: {_format_weights(summary.task_weights)}")
     if summary.box_counts_by_version:

@@ -1,6 +1,7 @@
 """Take a backup of a running fleet, and prepare its coordinators to start from one."""
 
 import contextlib
+import logging
 import re
 import shutil
 import time
@@ -35,6 +36,7 @@ from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.protocol.commits import format_time
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.registry import BoxEntry, BoxSnapshot
+from mirabel.learning.policy.policies import get_policy
 from mirabel.security.credentials import (
     OPERATOR_NAME,
     VIEWER_NAME,
@@ -46,6 +48,8 @@ from mirabel.security.credentials import (
     read_secret,
     verify_credential,
 )
+
+logger = logging.getLogger(__name__)
 
 BACKUP_FILE_NAME = "backup.zip"
 _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTILINE | re.DOTALL)
@@ -148,6 +152,7 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
         records = ChangeRecords(layout.operator_config_file)
         index = _merge_known_tasks(records, backup.index)
         index = _merge_identities(layout, first_config, records, index)
+        index = _merge_small_steps(first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
             backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
     for path in other_files:
@@ -185,6 +190,25 @@ def _merge_known_tasks(records: ChangeRecords, index: BackupIndex) -> BackupInde
     return replace(index, catalog=replace(index.catalog, known_tasks=known_tasks))
 
 
+def _merge_small_steps(
+    config: CoordinatorConfig, records: ChangeRecords, index: BackupIndex
+) -> BackupIndex:
+    """The restored fleet shares small steps only if the backup and the directory both allow it."""
+    head, recorded = index.head, records.read_small_steps()
+    settings = get_policy(config.fleet.policy, config.fleet.policy_overrides).variants
+    is_shared = settings.resolve_small_steps(head.shares_small_steps)
+    if is_shared and recorded is False:
+        head = replace(
+            head, shares_small_steps=False, has_earlier_small_steps=head.current.version > 1
+        )
+    elif is_shared or recorded:
+        logger.warning(
+            "shares_small_steps is %s, as in the backup; `mirabel small-steps` changes it",
+            "on" if is_shared else "off",
+        )
+    return replace(index, head=head)
+
+
 def _merge_identities(
     layout: FleetLayout, config: CoordinatorConfig, records: ChangeRecords, index: BackupIndex
 ) -> BackupIndex:
@@ -195,7 +219,6 @@ def _merge_identities(
         if generation > generations.get(key := get_generation_key(role, name), 0):
             generations[key] = generation
             if role == "box":
-                # Nothing shows that this was a revocation, so the rule of three must count the box.
                 boxes[name] = boxes.get(name, BoxEntry()).mark_enrolled()
 
     for box_id, record in (snapshots := records.read_boxes()).items():
@@ -217,7 +240,7 @@ def _merge_identities(
             identity = verify_credential(secret, read_credential(path))
             key = get_generation_key(identity.role, identity.name)
             known = generations.get(key, 0)
-            if identity.role == "box":  # it may have reported since, so the rule of three counts it
+            if identity.role == "box":  # `boxes` lists it as never_reported
                 entry = boxes.setdefault(identity.name, BoxEntry())
                 if entry.restored_version:  # the file may precede that restore
                     continue

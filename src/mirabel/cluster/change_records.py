@@ -3,12 +3,11 @@
 import contextlib
 import fcntl
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest, create_directory, write_atomically
@@ -69,12 +68,12 @@ class ChangeRecords:
     def read_generation(self, role: Role) -> int:
         return _read_json(self._directory / f"{role}-generation", int) or 0
 
-    def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> None:
-        """Repeat in the box's record a change that a replica of 0.3.0 gave no record of."""
-        with self._lock_records():
-            if stored := _read_replaced_json(self._box_directory / box_id, BoxSnapshot):
-                entry = stored.entry.update_tags(box_id, tags)
-                _write_json(self._box_directory / box_id, replace(stored, entry=entry))
+    def write_small_steps(self, is_shared: bool) -> None:
+        _write_json(self._directory / "shares-small-steps", is_shared)
+
+    def read_small_steps(self) -> bool | None:
+        is_shared: bool | None = _read_json(self._directory / "shares-small-steps", bool)
+        return is_shared
 
     def write_tasks(self, tasks: tuple[TaskSpec, ...]) -> None:
         with self._lock_records():

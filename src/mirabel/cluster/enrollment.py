@@ -72,9 +72,8 @@ def enroll_and_write_files(
     If the box already has a configuration in `directory`, only its credential and `CA_FILE` are
     replaced, and with `record_root` its `version_floor_file`.
     """
-    if _REPLICA_ID_PATTERN.fullmatch(box_id):
-        raise InputError(f"box id {box_id!r} is reserved for a coordinator; choose another id")
-    config_file = _locate_config_file(client, validate_box_id(box_id))
+    _check_enrolled_id(box_id)
+    config_file = _locate_config_file(client, box_id)
     if directory is not None:
         config_file = directory / config_file.name
     # The files are prepared first, because enrollment invalidates the box's current credential.
@@ -94,6 +93,19 @@ def enroll_and_write_files(
     return config_file
 
 
+def would_reveal_small_steps(client: OperatorClient, box_id: str) -> bool:
+    """Return whether `enroll` would give `box_id` new access to steps of one or two boxes."""
+    _check_enrolled_id(box_id)
+    state = client.read_small_steps()
+    if not (state.shares_small_steps or state.has_small_steps):
+        return False
+    snapshot = client.read_box_snapshot(box_id)
+    has_initial_credential = (
+        FleetLayout(client.config_file.absolute().parent.parent).get_config_file(box_id).exists()
+    )
+    return snapshot.entry.revoked or not (snapshot.generation or has_initial_credential)
+
+
 def revoke_and_check_id(client: OperatorClient, box_id: str) -> None:
     """Revoke `box_id`, and then raise `OperationError` if nothing shows that such a box exists.
 
@@ -109,6 +121,11 @@ def tag_known_box(client: OperatorClient, box_id: str, tags: Sequence[str]) -> d
     if not _is_known_box(client, box_id):
         raise InputError(f"cannot tag {box_id}: {_UNKNOWN_BOX_MESSAGE}")
     return client.tag_box(box_id, tags)
+
+
+def _check_enrolled_id(box_id: str) -> None:
+    if _REPLICA_ID_PATTERN.fullmatch(validate_box_id(box_id)):
+        raise InputError(f"box id {box_id!r} is reserved for a coordinator; choose another id")
 
 
 def _is_known_box(client: OperatorClient, box_id: str) -> bool:

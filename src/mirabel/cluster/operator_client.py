@@ -44,6 +44,7 @@ from mirabel.wire.operator import (
     Enrollment,
     FleetState,
     ReplicaStatus,
+    SmallStepsState,
     parse_tags,
 )
 
@@ -204,6 +205,23 @@ class OperatorClient:
     def resume_fleet(self) -> FleetState:
         return self._call("POST", "/v1/admin/resume", FleetState)
 
+    def read_small_steps(self) -> SmallStepsState:
+        return self._call("GET", "/v1/small-steps", SmallStepsState)
+
+    def set_small_steps(self, is_shared: bool) -> SmallStepsState:
+        """A restore repeats `off` even if the command fails, and never repeats `on`."""
+
+        def record_setting() -> None:
+            with _warn_if_unrecorded("shares_small_steps"):
+                self._records.write_small_steps(is_shared)
+
+        if not is_shared:
+            record_setting()
+            return self._call("POST", "/v1/admin/small-steps/off", SmallStepsState)
+        state = self._call("POST", "/v1/admin/small-steps/on", SmallStepsState)
+        record_setting()
+        return state
+
     def roll_back(self, version: int, force: bool = False) -> FleetState:
         path = f"/v1/admin/rollback/{version}?{self.create_model_query(force)}"
         reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
@@ -231,9 +249,7 @@ class OperatorClient:
         return msgspec.json.decode(self._change_box("tag", box_id, tags), type=dict[str, str])
 
     def was_box_enrolled(self, box_id: str) -> bool:
-        record = self._read_box_record(box_id)
-        if isinstance(record, int):
-            return record != 0
+        record = self.read_box_snapshot(box_id)
         return record.generation != 0 and not record.entry.is_only_revoked
 
     def revoke_box(self, box_id: str) -> None:
@@ -250,7 +266,7 @@ class OperatorClient:
         return result
 
     def _change_box(self, action: str, box_id: str, tags: Sequence[str]) -> bytes:
-        changed_tags = parse_tags(tags)
+        parse_tags(tags)
         query = urlencode({"record": "true", "tag": tags}, doseq=True)
         path = f"/v1/admin/{action}/{validate_box_id(box_id)}?{query}"
         has_ended = threading.Event()
@@ -262,11 +278,8 @@ class OperatorClient:
         finally:
             has_ended.set()
         with _warn_if_unrecorded(box_id):
-            record = snapshot or self._read_box_record(box_id)
+            record = snapshot or self.read_box_snapshot(box_id)
             self._records.write_box(box_id, record)
-            if changed_tags and isinstance(record, int):
-                self._records.update_tags(box_id, changed_tags)
-                raise OperationError("a replica that runs 0.3.0 has answered; take a new backup")
         return result
 
     def _poll_box_record(self, box_id: str, has_ended: threading.Event) -> None:
@@ -274,18 +287,15 @@ class OperatorClient:
         recorded = None
         while not has_ended.wait(_RETRY_INTERVAL_S):
             with contextlib.suppress(OperationError, OSError, msgspec.DecodeError):
-                record = self._read_box_record(box_id)
-                is_changed = isinstance(record, BoxSnapshot) and record.generation != 0
+                record = self.read_box_snapshot(box_id)
+                is_changed = record.generation != 0
                 if is_changed and record != recorded and not has_ended.is_set():
                     self._records.write_box(box_id, record)
                     recorded = record
 
-    def _read_box_record(self, box_id: str) -> BoxSnapshot | int:
+    def read_box_snapshot(self, box_id: str) -> BoxSnapshot:
         path = f"/v1/admin/generation/{validate_box_id(box_id)}?entry=true"
-        record: BoxSnapshot | int = msgspec.json.decode(
-            self.send_with_failover("GET", path), type=BoxSnapshot | int
-        )
-        return record
+        return self._call("GET", path, BoxSnapshot)
 
     def _call(self, method: str, path: str, reply_type: type[T]) -> T:
         return msgspec.json.decode(self.send_with_failover(method, path), type=reply_type)

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from mirabel.box.config import DeviceSettings
 from mirabel.box.serving.settings import ServerSettings
+from mirabel.learning.exchange.variants import needs_small_steps
 from mirabel.wire.fleet import FleetSettings
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -57,8 +58,15 @@ class FleetPlan:
     default_device: DeviceSettings = field(default_factory=DeviceSettings)  # for `enroll`
     tls: bool = False
     start_frozen: bool = False
+    shares_small_steps: bool | None = None  # by default, true for one or two boxes
     # Each node's data_dir is a subdirectory of this. A relative path is relative to the node's
     # configuration file; the default is `data` in the fleet's directory.
     data_root: Path = Path("../../data")
     record_root: Path | None = None  # likewise holds each node's second record
     worker_count: int | None = None  # of each coordinator
+
+    @property
+    def starts_with_small_steps(self) -> bool:
+        if self.shares_small_steps is None:
+            return needs_small_steps(len(self.boxes))
+        return self.shares_small_steps

@@ -216,7 +216,7 @@ class ModelAggregator:
             base.version,
             base.details.table,
             weights,
-            base.box_count,
+            base.shares_small_steps,
             base.serving_counts,
             base.skipped_round_count,
             base.rejected_versions,

@@ -20,14 +20,11 @@ class BoxCommands:
         access: AccessControl,
         registry: BoxRegistry,
         restored_version: int = 0,
-        is_restore_recent: Callable[[], bool] = lambda: False,
     ) -> None:
-        """While `is_restore_recent()`, a command may repeat one that the restore lost."""
         self._store = store
         self._access = access
         self._registry = registry
         self._restored_version = restored_version
-        self._is_restore_recent = is_restore_recent
 
     async def read_snapshot(self, box_id: str) -> BoxSnapshot:
         return self._decode_snapshot(*(await self._read_entries(box_id)).values())
@@ -42,13 +39,12 @@ class BoxCommands:
             if number == old.generation:
                 return old
             entry = old.entry.update_tags(box_id, tags).mark_enrolled()
-            return replace(old, generation=number, entry=self._record_restore(old, entry))
+            entry = replace(entry, restored_version=self._restored_version)
+            return replace(old, generation=number, entry=entry)
 
         return await self._run_command(box_id, tags, plan_change)
 
-    async def revoke_box(
-        self, box_id: str, precondition: Precondition, has_reported: bool = False
-    ) -> BoxSnapshot:
+    async def revoke_box(self, box_id: str, precondition: Precondition) -> BoxSnapshot:
         """Replace the box's credential with one that nobody receives."""
 
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
@@ -57,9 +53,7 @@ class BoxCommands:
             is_only_revoked = old.entry.is_only_revoked or is_unknown
             entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
             if number != old.generation:
-                entry = self._record_restore(old, entry)
-                if has_reported:
-                    entry = replace(entry, may_have_reported=True)
+                entry = replace(entry, restored_version=self._restored_version)
             return replace(old, generation=number, entry=entry)
 
         return await self._run_command(box_id, {}, plan_change)
@@ -72,20 +66,6 @@ class BoxCommands:
             return replace(old, entry=replace(entry, last_command_id=precondition.command_id))
 
         return await self._run_command(box_id, tags, plan_change)
-
-    def _record_restore(self, old: BoxSnapshot, entry: BoxEntry) -> BoxEntry:
-        """Return `entry` for a new generation. A restore loses every report after its backup."""
-        has_entry = old.fleet_revision[1] > 0
-        if has_entry and not old.entry.revoked:
-            may_have_run = True
-        else:  # another directory may have enrolled the box after the backup
-            may_have_run = self._is_restore_recent() and not (old.entry.revoked and entry.revoked)
-        is_first_change = old.entry.restored_version != self._restored_version
-        # A `revoke` can precede the repeated `enroll`.
-        is_enrolled_again = old.entry.revoked and not entry.revoked
-        if may_have_run and (is_first_change or is_enrolled_again):
-            entry = replace(entry, may_have_reported=True)
-        return replace(entry, restored_version=self._restored_version)
 
     async def _run_command(
         self, box_id: str, tags: Tags, plan_change: Callable[[BoxSnapshot, int], BoxSnapshot]

@@ -19,6 +19,7 @@ from mirabel.coordinator.api.inventory_routes import InventoryRoutes
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
+from mirabel.coordinator.api.privacy_routes import PrivacyRoutes
 from mirabel.coordinator.api.publishing_routes import PublishingRoutes
 from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
@@ -148,6 +149,7 @@ def _create_application(node: Node) -> web.Application:
         PeerRoutes(node),
         OperatorRoutes(node),
         InventoryRoutes(node),
+        PrivacyRoutes(node),
         PublishingRoutes(node),
         MaintenanceRoutes(node),
     ):

@@ -10,7 +10,7 @@ from aiohttp import hdrs, web
 from msgspec.structs import replace
 
 from mirabel import __version__
-from mirabel.coordinator.access import AccessControl, InvalidGenerationError
+from mirabel.coordinator.access import AccessControl
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.command_leases import CommandLeases
 from mirabel.coordinator.api.ingest import Ingest
@@ -114,12 +114,6 @@ class Node:
     async def authenticate(self, request: web.Request, *roles: Role) -> Identity:
         try:
             return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
-        except InvalidGenerationError as error:
-            if error.identity.role == "box" and self.config.restore and not self.waiting_reason:
-                # It may have been enrolled after the backup, so the rule of three must count it.
-                with contextlib.suppress(MetadataUnavailableError):
-                    await self.registry.register_box(error.identity.name)
-            raise
         except MetadataUnavailableError as error:
             if (reason := self.waiting_reason) is None:
                 raise
@@ -151,10 +145,6 @@ class Node:
     def get_disk_fault(self) -> str | None:
         return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)
 
-    def has_box_reported(self, box_id: str) -> bool:
-        entry = self.registry.entries.get(box_id)
-        return box_id in self.monitor.telemetry.boxes or bool(entry and entry.may_have_reported)
-
     def collect_heartbeats(self) -> Heartbeats:
         peers = {peer_id: state.heartbeat for peer_id, state in self.peers.states.items()}
         return {self.config.id: self.create_heartbeat()} | peers
@@ -162,7 +152,10 @@ class Node:
     def get_fleet_state(self) -> FleetState:
         view = self.replica.view
         head = view.get_head()
-        return FleetState(head.round, view.get_remaining_s(), head.frozen, head.current.pointer)
+        is_shared = self.aggregator.policy.variants.resolve_small_steps(head.shares_small_steps)
+        return FleetState(
+            head.round, view.get_remaining_s(), head.frozen, head.current.pointer, is_shared
+        )
 
     def get_status(self) -> ReplicaStatus:
         reason = self.waiting_reason
@@ -371,6 +364,8 @@ class Node:
             initial_model=self.aggregator.initial_model,
             manifest_retention_s=config.manifest_retention_days * 86_400,
             restored_round=config.restored_version,
+            shares_small_steps=config.start_with_small_steps
+            or self.aggregator.policy.variants.shares_small_steps,
         )
         environment = Environment(
             upload_disk=self.disks["uploads"],
@@ -381,6 +376,5 @@ class Node:
             get_unix_time=time.time,
             list_absences=self.monitor.list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
-            has_box_reported=self.has_box_reported,
         )
         return Replica(settings, environment)

@@ -29,7 +29,6 @@ class BoxEntry(Message, frozen=True):
     is_only_revoked: bool = False  # no other command has named the id, so it may be mistyped
     last_command_id: int | None = None  # set if the last change was that of `tag`
     restored_version: int = 0  # of the last restore before the generation changed
-    may_have_reported: bool = False  # before the generation changed; the rule of three counts it
 
     def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> Self:
         """Set `tags`, remove those whose value is `None`, and keep the box's others."""
@@ -68,13 +67,6 @@ class BoxRegistry:
     def get_tags(self, box_id: str) -> Mapping[str, str]:
         entry = self.entries.get(box_id)
         return entry.tags if entry else {}
-
-    async def register_box(self, box_id: str) -> None:
-        """Create an empty entry unless `box_id` has one."""
-        if box_id not in self.entries:
-            value = msgspec.json.encode(BoxEntry())
-            await self._store.compare_and_swap(REGISTRY_PREFIX + box_id, 0, value)
-            await self.refresh_cache()
 
     async def refresh_cache(self) -> None:
         async with self._read_lock:

@@ -10,6 +10,8 @@ GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
 GET  /v1/absences/{round}            box ids by the result that they reported after the decision
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
 POST /v1/admin/resume                FleetState; the open round gets a full period
+GET  /v1/small-steps                 SmallStepsState
+POST /v1/admin/small-steps/{on|off}  SmallStepsState
 POST /v1/admin/rollback/{version}    FleetState
 POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
 POST /v1/admin/tag/{box_id}          the box's tags; this and enroll take `tag=KEY=VALUE` repeatedly
@@ -67,6 +69,15 @@ class FleetState(Message, frozen=True):
     remaining_s: float
     frozen: bool
     model: ModelPointer
+    shares_small_steps: bool = False
+
+
+class SmallStepsState(Message, frozen=True):
+    """A small step is one that fewer than three boxes made. It reveals their images."""
+
+    shares_small_steps: bool  # whether public models take them
+    has_small_steps: bool  # whether a committed public model may contain one
+    is_stored: bool  # false after an upgrade from before 0.5.0, until the operator sets it
 
 
 class LiveError(Message, frozen=True):

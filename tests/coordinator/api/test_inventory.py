@@ -110,6 +110,7 @@ async def test_a_rejected_update_keeps_the_note_that_its_box_had_no_compute(repl
     model, box_ids = replica.model, ("busy", "quiet", "idle")
     record = TrainingRecord((10, 0), (1, 0), (0.5, 0.5), step_count=0)
     zeros = encode_update(model, record, np.zeros(model.parameter_count, np.float32))
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     for number in (1, 2):
         for box_id in box_ids:
             await send_report(replica, box_id)
@@ -221,6 +222,7 @@ async def test_a_close_knows_the_boxes_that_only_report(replica, monkeypatch):
         return plan_round(closer, base, *arguments)
 
     monkeypatch.setattr(RoundCloser, "plan_round", record_base)
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     for box_id in ("box-a", "box-b"):
         await send_report(replica, box_id, serving_variant=2)
     await replica.send_upload(replica.create_upload("box-c"))

@@ -145,6 +145,7 @@ async def test_status_names_shared_ids_and_differing_settings(replica):
             await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
         ).warnings
 
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     fleet = replica.config.fleet
     for box_id, boot_ids, settings in [
         ("rebooted", [1, 2, 1, 2, 2, 3], fleet),

@@ -117,6 +117,7 @@ async def test_a_variant_with_one_contributor_goes_only_to_that_box(replica, tmp
 
 
 async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(replica, tmp_path):
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     model, path = write_model(replica, "wider", TaskSpec("doors", 2000))
     await read_directive(replica, "north-1")
     await run_command(replica, "tag", "north-1", "depot=north", "route=7")
@@ -279,6 +280,7 @@ async def test_boxes_get_the_error_rates_of_new_gate_data_with_no_commit(
 
 
 async def test_a_manifest_has_the_task_weights_of_its_counted_updates_only(replica):
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     quiet = replace_record(create_random_update(replica.model, 0), task_weights=(0.9, 0.1))
     drifted = replace_record(create_novel_update(replica.model), task_weights=(0.25, 0.75))
     manifest = await commit_updates(replica, {"a": quiet, "b": quiet, "drifted": drifted})
@@ -287,6 +289,7 @@ async def test_a_manifest_has_the_task_weights_of_its_counted_updates_only(repli
 
 
 async def test_skipped_rounds_end_when_a_variant_s_last_contributor_gets_its_own(replica):
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     payload = create_novel_update(replica.model)
     for box_id in "abc":
         await read_directive(replica, box_id)
@@ -309,6 +312,7 @@ async def test_skipped_rounds_end_when_a_variant_s_last_contributor_gets_its_own
 async def test_a_variant_forks_only_at_a_box_s_third_update_with_no_step(
     replica, uploader_ids, expected_variants
 ):
+    await asyncio.to_thread(replica.operator.set_small_steps, False)
     payload = create_novel_update(replica.model)
     for box_id in "abc":
         await read_directive(replica, box_id)

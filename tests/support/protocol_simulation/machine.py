@@ -62,7 +62,6 @@ class Machine:
             get_unix_time=asyncio.get_running_loop().time,
             list_absences=lambda *_: ({}, {}),
             count_boxes_by_variant=dict,
-            has_box_reported=lambda _: False,
         )
         self.process, self.replica = Process(), Replica(settings, environment)
         world.processes.append(self.process)

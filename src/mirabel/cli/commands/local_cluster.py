@@ -53,7 +53,7 @@ def run_cluster(
     import dataclasses
 
     from mirabel.box.config import DeviceSettings
-    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet
+    from mirabel.cli.fleet_setup import FleetOptions, migrate_small_steps, plan_fleet
     from mirabel.cli.model_setup import parse_dataset_options
     from mirabel.cluster.cores import assign_cores
     from mirabel.cluster.local import LocalCluster, plan_local_coordinator, reserve_stored_ports
@@ -108,6 +108,8 @@ def run_cluster(
         print_step("Starting the cluster")
         cluster = stack.enter_context(LocalCluster(data_dir, plan, cores_per_box=cores_per_box))
         nodes = cluster.read_nodes()
+        if plan is None:
+            migrate_small_steps(cluster.create_operator_client(), layout, print_step)
         print(f"Ready. Every node is listed in {layout.nodes_file}. Ctrl-C stops the cluster.")
         for node in nodes.coordinators + nodes.boxes[:4]:
             print(f"  {node.id:15} {node.url}", flush=True)

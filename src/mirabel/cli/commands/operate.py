@@ -1,8 +1,9 @@
 """Commands that inspect or change a running fleet."""
 
+import sys
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated, get_args
+from typing import Annotated, Literal, get_args
 
 import typer
 
@@ -144,6 +145,28 @@ def resume_fleet(
     _print_fleet_state(create_operator_client(data_dir, config).resume_fleet(), json)
 
 
+@application.command("small-steps", rich_help_panel=_PANEL)
+def set_small_steps(
+    value: Annotated[
+        Literal["on", "off"] | None, typer.Argument(help="Omit it to show the setting.")
+    ] = None,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Allow or refuse steps of one or two boxes, which reveal their images to every box."""
+    from mirabel.cli.fleet_views import format_small_steps
+
+    client = create_operator_client(data_dir, config)
+    state = client.read_small_steps() if value is None else client.set_small_steps(value == "on")
+    if json:
+        print_json(state)
+        return
+    print(format_small_steps(state.shares_small_steps))
+    if state.has_small_steps and not state.shares_small_steps:
+        print("Every box can still read those committed earlier, so `enroll` asks to confirm.")
+
+
 @application.command("export", rich_help_panel=_PANEL)
 def export_model(
     version: VersionArgument,
@@ -180,16 +203,29 @@ def enroll_box(
         typer.Option("--tag", metavar="KEY=VALUE", help="Such as depot=north. Repeatable."),
     ] = None,
     second_record_dir: SecondRecordOption = None,
+    accept_small_steps: Annotated[
+        bool,
+        typer.Option(
+            "--accept-small-steps",
+            help="Do not ask, although the box can then read steps of one or two other boxes.",
+        ),
+    ] = False,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Issue a credential and a configuration file for a box. Earlier credentials stop working."""
-    from mirabel.cluster.enrollment import enroll_and_write_files
+    from mirabel.cluster.enrollment import enroll_and_write_files, would_reveal_small_steps
 
-    config_file = enroll_and_write_files(
-        create_operator_client(data_dir, config), box_id, output_dir, second_record_dir, tags or ()
-    )
+    client = create_operator_client(data_dir, config)
+    if not accept_small_steps and would_reveal_small_steps(client, box_id):
+        risk = (
+            "this fleet shares, or has shared, steps of one or two boxes, from which "
+            f"{box_id} could reconstruct their images"
+        )
+        if not (sys.stdin.isatty() and typer.confirm(f"Warning: {risk}. Enroll it?", err=True)):
+            raise OperationError(f"not enrolled: {risk}; pass --accept-small-steps to confirm")
+    config_file = enroll_and_write_files(client, box_id, output_dir, second_record_dir, tags or ())
     if json:
         print_json({"box_id": box_id, "config_file": str(config_file)})
     else:

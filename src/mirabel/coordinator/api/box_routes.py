@@ -21,8 +21,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
-from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
-from mirabel.coordinator.small_steps import SmallSteps
+from mirabel.coordinator.protocol.records import StoredModel, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.learning.exchange.variants import STABLE
@@ -52,9 +51,6 @@ class BoxRoutes:
         self._replica = node.replica
         self._transfers = node.frontend.transfers
         self._tags_read_for_version = 0
-        self._small_steps = SmallSteps(
-            node.replica, node.aggregator.policy.variants.shares_small_steps
-        )
 
     def list_routes(self) -> list[web.RouteDef]:
         upload_path = "/v1/rounds/{round}/updates/{box_id}"
@@ -154,7 +150,7 @@ class BoxRoutes:
         """Send the requested digest's blob from the newest model that the caller may see."""
         identity = await self._node.authenticate(request, "box", "operator")
         digest = parse_parameter("digest", request.match_info["digest"], Digest)
-        async for head, version in self._iterate_versions():
+        async for version in self._iterate_versions():
             for variant, stored in version.models.items():
                 if (key := find_key(stored, digest)) is None:
                     continue
@@ -162,28 +158,19 @@ class BoxRoutes:
                     offered = (await self._create_pointer(version, identity)).variants
                     if all(item.variant != variant for item in offered):
                         continue
-                is_required = version.version == head.current.version and key != stored.delta
-                if (
-                    identity.role == "box"
-                    and not is_required
-                    and await self._small_steps.is_file_withheld(
-                        head, stored, key == stored.delta, identity.name
-                    )
-                ):
-                    continue
                 content = await self._replica.archive.open_blob(key)
                 return await self._transfers.send_content(request, key.digest, content)
         raise UnknownVersionError(f"{request.path} is not stored, or is not for {identity.name}")
 
-    async def _iterate_versions(self) -> AsyncIterator[tuple[Head, StoredVersion]]:
+    async def _iterate_versions(self) -> AsyncIterator[StoredVersion]:
         """Yield the newest first, from this replica's view and then from a linearizable read."""
         head, archive = self._replica.view.get_head(), self._replica.archive
-        yield head, head.current
+        yield head.current
         for version in reversed((await archive.read_catalog(head)).versions):
-            yield head, version
+            yield version
         head, _ = await self._replica.head_store.read_existing_head()
         for version in reversed((await archive.read_catalog(head)).versions):
-            yield head, version
+            yield version
 
     async def _put_update(self, request: web.Request) -> web.Response:
         node = self._node

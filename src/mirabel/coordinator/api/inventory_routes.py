@@ -1,6 +1,5 @@
 """The operator's endpoints about boxes: the list, credentials, tags and missed rounds."""
 
-import asyncio
 import contextlib
 from datetime import UTC, datetime
 
@@ -27,7 +26,6 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.security.credentials import (
     VIEWER_NAME,
@@ -38,8 +36,6 @@ from mirabel.security.credentials import (
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
 
-PEER_REPORTS_TIMEOUT_S = 2.0
-
 
 class InventoryRoutes:
     def __init__(self, node: Node) -> None:
@@ -47,17 +43,8 @@ class InventoryRoutes:
         self._monitor = node.monitor
         self._revocations = RevocationSync(node)
         self._commands = BoxCommands(
-            node.membership.store,
-            node.access,
-            node.registry,
-            node.config.restored_version,
-            self._is_restore_recent,
+            node.membership.store, node.access, node.registry, node.config.restored_version
         )
-
-    def _is_restore_recent(self) -> bool:
-        """Return whether a restored fleet awaits `resume`, or its first round is still open."""
-        head, version = self._node.replica.view.get_head(), self._node.config.restored_version
-        return version > 0 and (head.refuses_uploads or head.round == version + 1)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -191,22 +178,9 @@ class InventoryRoutes:
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, precondition = _parse_box_id(request), parse_precondition(request)
-        has_reported = self._node.has_box_reported(box_id) or any(
-            await asyncio.gather(
-                *(self._has_peer_report(peer_id, box_id) for peer_id in self._node.peers.states)
-            )
-        )
-        snapshot = await self._commands.revoke_box(box_id, precondition, has_reported)
+        snapshot = await self._commands.revoke_box(box_id, precondition)
         await self._revocations.wait_for_peers()
         return create_command_reply(request, None, snapshot)
-
-    async def _has_peer_report(self, peer_id: str, box_id: str) -> bool:
-        """A replica that was paused or partitioned lacks the reports of that time."""
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(PEER_REPORTS_TIMEOUT_S):
-                reports = await self._node.peers.fetch_last_reports(peer_id)
-                return any(item.report.box_id == box_id for item in reports)
-        return False
 
     async def _post_tags(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)

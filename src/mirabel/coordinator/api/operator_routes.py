@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from mirabel.common.structs import NonNegativeInt, PositiveInt
+from mirabel.coordinator.api.privacy_routes import list_privacy_warnings
 from mirabel.coordinator.api.replies import (
     RequestError,
     create_json_reply,
@@ -38,6 +39,7 @@ class OperatorRoutes:
                 self._get_fleet_revision,
             ),
             web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
+            web.get("/v1/admin/small-steps/{value:on|off}", self._get_fleet_revision),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
         ]
 
@@ -63,8 +65,10 @@ class OperatorRoutes:
         box_counts = self._node.monitor.count_boxes_by_version()
         records = self._node.monitor.telemetry.boxes
         box_ids = sorted(key for key, item in records.items() if not item.report.has_version_floor)
+        status = self._node.get_status()
         status = msgspec.structs.replace(
-            self._node.get_status(),
+            status,
+            warnings=(*status.warnings, *list_privacy_warnings(self._node)),
             box_counts_by_version=box_counts,
             live_errors=tuple(self._node.monitor.compare_variants()),
             box_count_without_record=len(box_ids),

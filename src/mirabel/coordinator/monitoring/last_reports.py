@@ -1,7 +1,6 @@
 """Every box's last report, kept across restarts so that a dead box stays in view.
 
-A starting replica merges its own file with its peers' tables. The rule of three contributors and
-the checks for old releases count these boxes, so a backup has them too.
+A starting replica merges its own file with its peers' tables. A backup has them too.
 """
 
 import asyncio
@@ -29,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 LAST_REPORTS_PATH = "/v1/replica/last-reports"
 SAVE_INTERVAL_S = 30.0
-_NEW_BOX_CHECK_INTERVAL_S = 2.0  # a new box is saved this soon, since it changes the fleet's size
+_NEW_BOX_CHECK_INTERVAL_S = 2.0  # a new box is saved this soon
 _SILENCE_CHECK_INTERVAL_S = 0.25
 _SILENCE_FETCH_INTERVAL_S = 4.0
 

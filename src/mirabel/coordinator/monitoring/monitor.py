@@ -253,8 +253,8 @@ class FleetMonitor:
         if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:
             warnings.append(
                 f"the last {_SMALL_ROUND_COUNT} rounds were skipped, since a step of fewer than "
-                "three boxes would reveal their images. Start more boxes, revoke undeployed ones, "
-                "or set variants.shares_small_steps"
+                "three boxes would reveal their images. Start more boxes, or set "
+                "shares_small_steps with `mirabel small-steps on`"
             )
         return tuple(warnings)
 

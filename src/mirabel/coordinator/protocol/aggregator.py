@@ -20,7 +20,7 @@ class RoundBase(NamedTuple):
     models: Mapping[int, bytes]  # by variant, without a canary
     known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
     base_content: bytes | None = None  # the base file that `models` name
-    box_count: int = 0  # these four are as in `BaseVersion`
+    shares_small_steps: bool | None = None  # these four are as in `BaseVersion`
     serving_counts: Mapping[int, int] = {}
     skipped_round_count: int = 0
     rejected_versions: RejectedVersions | None = None

@@ -43,7 +43,6 @@ class Committer:
     get_unix_time: Callable[[], float]
     list_absences: ListAbsences
     count_boxes_by_variant: Callable[[], Mapping[int, int]]
-    has_box_reported: Callable[[str], bool]
 
     async def upgrade_head(self, head: Head) -> Head:
         """Return `head` in the newest format that every replica supports."""

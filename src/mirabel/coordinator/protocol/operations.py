@@ -99,6 +99,24 @@ class Operations:
 
         await self._run_command(precondition, swap_flag)
 
+    async def set_small_steps(
+        self,
+        is_shared: bool,
+        has_small_steps: Callable[[Head], Awaitable[bool]],
+        precondition: Precondition = NO_PRECONDITION,
+    ) -> None:
+        """Set `shares_small_steps`. A close that read the previous value fails its swap."""
+
+        async def swap_setting(head: Head, revision: int) -> bool:
+            head = replace(
+                head,
+                shares_small_steps=is_shared,
+                has_earlier_small_steps=await has_small_steps(head),
+            )
+            return await self._swap_within_round(head, revision)
+
+        await self._run_command(precondition, swap_setting)
+
     async def replace_gate_data(
         self,
         content: bytes,

@@ -110,8 +110,6 @@ class VersionDetails(Message, frozen=True):
     tasks: Tasks = None  # of every model but a canary
     format: Literal[1] = 1
     anchoring: Anchoring | None = None  # as for `tasks`
-    # The fleet's boxes, if it had fewer than three at or since the stable model's last step.
-    small_fleet_box_ids: tuple[str, ...] | None = None  # release 0.3.0 records none
 
     @property
     def architecture(self) -> Architecture:
@@ -177,6 +175,9 @@ class Head(Message, frozen=True, kw_only=True):
     last_command_id: int | None = None
     # From a restore to the first resume, while the operator repeats the revocations that it lacks.
     refuses_uploads: bool = False
+    # Whether public models take steps of one or two boxes. Only the operator changes it.
+    shares_small_steps: bool | None = None  # releases before 0.5.0 stored neither of these two
+    has_earlier_small_steps: bool | None = None  # from before the setting's last change
 
     @property
     def skipped_round_count(self) -> int:

@@ -61,6 +61,7 @@ class ReplicaSettings:
     initial_model: bytes
     manifest_retention_s: float
     restored_round: int = 0  # disks from before a restore have fences below this
+    shares_small_steps: bool = False  # of a new fleet
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -75,7 +76,6 @@ class Environment:
     get_unix_time: Callable[[], float]  # only for dates in manifests, and their expiry
     list_absences: ListAbsences
     count_boxes_by_variant: Callable[[], Mapping[int, int]]
-    has_box_reported: Callable[[str], bool]
 
 
 class Replica:
@@ -116,7 +116,6 @@ class Replica:
             get_unix_time=environment.get_unix_time,
             list_absences=environment.list_absences,
             count_boxes_by_variant=environment.count_boxes_by_variant,
-            has_box_reported=environment.has_box_reported,
         )
         parts = (self.replicas, self._receipts, self.versions, committer, aggregator)
         self.rounds, self.operations = Rounds(*parts), Operations(*parts)
@@ -158,7 +157,9 @@ class Replica:
                         restore_fleet()
                         if restore_fleet
                         else self.rounds.bootstrap_fleet(
-                            settings.initial_model, settings.start_frozen
+                            settings.initial_model,
+                            settings.start_frozen,
+                            settings.shares_small_steps,
                         )
                     )
                 await self._fetch_current_version()

@@ -40,9 +40,7 @@ from mirabel.coordinator.protocol.summation import (
 )
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
-from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
 from mirabel.learning.variants.lifecycle import record_rejections
-from mirabel.wire.manifest import Manifest
 
 
 @dataclass(frozen=True)
@@ -55,7 +53,9 @@ class Rounds:
     # Of the rounds that this process decided. A missing round can only postpone a variant's fork.
     rejected_versions: dict[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
 
-    async def bootstrap_fleet(self, initial_model: bytes, frozen: bool) -> None:
+    async def bootstrap_fleet(
+        self, initial_model: bytes, frozen: bool, shares_small_steps: bool
+    ) -> None:
         """Commit version 1, unless there is a head."""
         blobs = NewBlobs(0)
         files = await asyncio.to_thread(self.aggregator.split_model, initial_model)
@@ -78,6 +78,8 @@ class Rounds:
             catalog=catalog,
             frozen=frozen,
             remaining_s=self.committer.round_period_s,
+            shares_small_steps=shares_small_steps,
+            has_earlier_small_steps=False,
         )
         await self.committer.store.swap_head(0, head)
 
@@ -93,12 +95,8 @@ class Rounds:
             inventory = await collect_inventory(
                 self.replicas, self.receipts, head.round, excluded_ids
             )
-            absent, _ = self.committer.list_absences(head.round, base.version, inventory.box_ids)
-            absent_count = sum(len(ids) for reason, ids in absent.items() if reason != "revoked")
-            # A revoked box keeps its model, and gets the current one if it is enrolled again.
-            absent_count += sum(map(self.committer.has_box_reported, absent.get("revoked", ())))
             base = base._replace(
-                box_count=len(inventory.box_ids) + absent_count,
+                shares_small_steps=head.shares_small_steps,
                 serving_counts=self.committer.count_boxes_by_variant(),
                 skipped_round_count=head.skipped_round_count,
                 rejected_versions=dict(self.rejected_versions),
@@ -181,20 +179,9 @@ class Rounds:
             head, task_names, inventory.digests, result.skip_reason or ""
         )
         digests = {box_id: upload.entry.digest for box_id, upload in inventory.uploads.items()}
-        details = _record_small_fleet(base, skipped, result)
-        version, manifest = record_result(head, blobs, details, skipped, digests, result)
+        version, manifest = record_result(head, blobs, base.details, skipped, digests, result)
         if version is not None:
             catalog = catalog.add_version(version)
         remaining_s = compute_next_duration_s(committer.round_period_s, manifest.commit_delay_s)
         if await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s):
             record_rejections(self.rejected_versions, base.version, result.rejected)
-
-
-def _record_small_fleet(base: RoundBase, skipped: Manifest, result: RoundResult) -> VersionDetails:
-    """`skipped` lists every box of the fleet, as rejected or as absent."""
-    if base.box_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
-        has_step = STABLE in result.models
-        return replace(base.details, small_fleet_box_ids=()) if has_step else base.details
-    box_ids = [item.box_id for item in skipped.rejected]
-    box_ids += [key for reason, ids in skipped.absent.items() if reason != "revoked" for key in ids]
-    return replace(base.details, small_fleet_box_ids=tuple(sorted(box_ids)))

@@ -36,7 +36,7 @@ from mirabel.learning.aggregation.closing import (
     RoundResult,
 )
 from mirabel.learning.datasets.datasets import read_dataset_for_model
-from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.exchange.variants import STABLE, VariantTable, needs_small_steps
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.learning.variants.lifecycle import record_rejections
@@ -157,7 +157,8 @@ class SimulatedCoordinator:
     def _get_base(self) -> BaseVersion:
         current = self._head.current
         weights = {key: self._weights[item.model.digest] for key, item in current.models.items()}
-        return BaseVersion(current.version, self._table, weights, self._context.scenario.box_count)
+        shares_small_steps = needs_small_steps(self._context.scenario.box_count) or None
+        return BaseVersion(current.version, self._table, weights, shares_small_steps)
 
     def _compute_result(
         self, boxes: list[BoxServing], plan: RoundPlan, sums: list[PartialSum]

@@ -22,7 +22,6 @@ from mirabel.learning.aggregation.weighting import (
 )
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
-    PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
     GateReference,
     Variant,
@@ -47,7 +46,7 @@ class BaseVersion(NamedTuple):
     version: int
     table: VariantTable
     weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
-    box_count: int = 0  # of the fleet, if more are known than have uploaded
+    shares_small_steps: bool | None = None  # the fleet's stored setting; `None` uses the policy's
     serving_counts: Mapping[int, int] = {}  # these three are as in `RoundUpdates`
     skipped_round_count: int = 0
     rejected_versions: RejectedVersions | None = None
@@ -127,12 +126,10 @@ class RoundCloser:
         contributor_ids = {
             key for key, item in summaries.items() if item.norm and self.compute_score(item.record)
         }
-        is_small_fleet = max(base.box_count, len(summaries)) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-        shares_small_steps = is_small_fleet or self._policy.variants.shares_small_steps
         updates = RoundUpdates(
             summaries,
             contributor_ids,
-            shares_small_steps,
+            self._policy.variants.resolve_small_steps(base.shares_small_steps),
             base.serving_counts,
             base.skipped_round_count,
             base.rejected_versions,

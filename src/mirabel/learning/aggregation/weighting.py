@@ -83,10 +83,9 @@ def weight_updates(
     others = np.array([summary.statistics_norm for summary in summaries])
     others_max = _get_norm_max(others, weights, math.inf)
     norm_factors = np.minimum(norm_factors, _compute_clip_factors(others, others_max))
-    if not policy.variants.shares_small_steps:
-        lengths = weights * norm_factors * norms
-        score_factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
-        weights = _normalize_sum(scores * score_factors)
+    lengths = weights * norm_factors * norms
+    score_factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
+    weights = _normalize_sum(scores * score_factors)
     coefficients = weights * norm_factors
     notes = [None if record.step_count else "no_compute" for record in records]
     for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):

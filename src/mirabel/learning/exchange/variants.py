@@ -12,6 +12,11 @@ VARIANT_COUNT_MAX = 4
 PUBLIC_CONTRIBUTOR_COUNT_MIN = 3
 
 
+def needs_small_steps(initial_box_count: int) -> bool:
+    """Return whether a new fleet shares small steps. With no box, its size is not known yet."""
+    return 0 < initial_box_count < PUBLIC_CONTRIBUTOR_COUNT_MIN
+
+
 class VariantPointer(Message, frozen=True, omit_defaults=True):
     variant: int
     created_version: int  # tells apart the variants that have had this number

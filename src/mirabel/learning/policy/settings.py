@@ -87,9 +87,13 @@ class VariantSettings(Settings, frozen=True):
     # Boxes that see a drift do not depend on the stable model, so it can move slowly and safely.
     stable_step_fraction: Fraction = 0.25
     stable_gate_tolerance: Fraction = 0.005
-    # It lets a small fleet learn while under three boxes take part. It is off because every box can
-    # then reconstruct those boxes' images. Turn it on if they may. See journal/variants.md.
+    # The initial value of the fleet's stored setting, with which one or two boxes can learn. It is
+    # off because every box can then reconstruct their images. See journal/small-steps.md.
     shares_small_steps: bool = False
+
+    def resolve_small_steps(self, stored_value: bool | None) -> bool:
+        """Return the fleet's `shares_small_steps`. Releases before 0.5.0 stored none."""
+        return self.shares_small_steps if stored_value is None else stored_value
 
 
 class AdaptationSettings(Settings, frozen=True):
