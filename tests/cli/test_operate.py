@@ -17,7 +17,8 @@ pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("fleet")
-    with run_cluster(directory, coordinator_count=3, round_period_s=1.0, tls=True) as cluster:
+    options = {"round_period_s": 1.0, "tls": True, "shares_small_steps": False}
+    with run_cluster(directory, coordinator_count=3, **options) as cluster:
         yield cluster
 
 

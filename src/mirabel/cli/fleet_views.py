@@ -77,7 +77,7 @@ def _merge_warnings(statuses: Sequence[ReplicaStatus]) -> tuple[str, ...]:
 def _summarize_replica(url: str, status: ReplicaStatus | Exception) -> ReplicaSummary:
     if isinstance(status, Exception):
         return ReplicaSummary(url, None, "unreachable", str(status).removeprefix(f"{url}: "))
-    version = status.software_version or "0.1.0"
+    version = status.software_version
     if not status.ready:
         return ReplicaSummary(url, status.id, "waiting", status.waiting_reason, version)
     state = "leader" if status.id == status.leader_id else "follower"

@@ -5,6 +5,7 @@ import logging
 import re
 import shutil
 import time
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from mirabel.cluster.backup_download import BackupDownload, TrackProgress
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import (
     OperatorClient,
@@ -23,7 +25,11 @@ from mirabel.cluster.operator_client import (
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.access import UNORDERED_GENERATION_MAX, get_generation_key
+from mirabel.coordinator.access import (
+    UNORDERED_GENERATION_MAX,
+    compute_next_generation,
+    get_generation_key,
+)
 from mirabel.coordinator.backup import (
     UNCONFIRMED_BACKUP_PATH,
     BackupIndex,
@@ -57,7 +63,7 @@ _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTI
 CLOCK_MIN_S = 1_750_000_000
 CLOCK_SKEW_MAX_S = 86_400
 UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica runs etcd on a copy of its files
-# A box that runs 0.3.0 cannot train a version above 2**40, and the fleet needs numbers to count on.
+# A larger number is a Unix time in milliseconds, and would exceed every later restore's default.
 FIRST_VERSION_MAX = 10**12
 _SINGLE_IDENTITIES: tuple[tuple[Role, str], ...] = (
     ("viewer", VIEWER_NAME),
@@ -151,7 +157,9 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
             )
         records = ChangeRecords(layout.operator_config_file)
         index = _merge_known_tasks(records, backup.index)
-        index = _merge_identities(layout, first_config, records, index)
+        intents = set(IntentLog(layout.operator_config_file).read_intents().values())
+        index = _merge_identities(layout, first_config, records, intents, index)
+        index = _apply_box_intents(intents, index, first_version)
         index = _merge_small_steps(first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
             backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
@@ -165,6 +173,13 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
         write_atomically(config_file, f"{text.rstrip()}\n\n{table}".encode())
     for config in local_configs:
         bootstrap_replica(config)
+    for intent in sorted(intents, key=lambda item: item.command):
+        needs_repeat = not intent.is_revocation and intent.role != "operator"
+        logger.warning(
+            "`%s` did not finish, so the earlier credential stays invalid%s",
+            intent.command,
+            "; repeat the command" * needs_repeat,
+        )
     return first_version
 
 
@@ -210,7 +225,11 @@ def _merge_small_steps(
 
 
 def _merge_identities(
-    layout: FleetLayout, config: CoordinatorConfig, records: ChangeRecords, index: BackupIndex
+    layout: FleetLayout,
+    config: CoordinatorConfig,
+    records: ChangeRecords,
+    intents: Collection[Intent],
+    index: BackupIndex,
 ) -> BackupIndex:
     """Add the enrollments, revocations, tags and rotations that the fleet's directory records."""
     generations, boxes = dict(index.generations), dict(index.boxes)
@@ -230,8 +249,10 @@ def _merge_identities(
         if record.is_after(BoxSnapshot(generations.get(key, 0), entry, revision)):
             generations[key], boxes[box_id] = record.generation, record.entry
     for box_id, generation in records.read_box_generations().items():
-        if box_id not in snapshots or generation != snapshots[box_id].generation:
+        is_superseded = box_id in snapshots and generation == snapshots[box_id].generation
+        if not is_superseded and generation > generations.get(get_generation_key("box", box_id), 0):
             advance_generation("box", box_id, generation)
+            boxes[box_id] = replace(boxes[box_id], is_state_unknown=True)
     operator_file = read_toml(layout.operator_config_file, OperatorConfig).credential_file
     credential_files = [operator_file, *layout.directory.glob("*/*/credential")]
     secret = read_secret(config.secret_file)
@@ -242,6 +263,8 @@ def _merge_identities(
             known = generations.get(key, 0)
             if identity.role == "box":  # `boxes` lists it as never_reported
                 entry = boxes.setdefault(identity.name, BoxEntry())
+                if entry.is_state_unknown and identity.generation == known:
+                    boxes[identity.name] = entry.mark_enrolled()  # `revoke` issues no credential
                 if entry.restored_version:  # the file may precede that restore
                     continue
             if max(known, identity.generation) > UNORDERED_GENERATION_MAX or not known:
@@ -256,10 +279,26 @@ def _merge_identities(
             # After a restore from another directory, either credential may be the replaced one.
             records.write_generation(role, recorded + 1)
         advance_generation(role, name, records.read_generation(role))
+        if Intent(role, name) in intents:
+            generations[key] = compute_next_generation(generations.get(key, 0))
         if role == "operator" and generations.get(key, 0) != merged:
             credential = issue_credential(secret, Identity(role, name, generations[key]))
             write_atomically(operator_file, f"{credential}\n".encode(), mode=0o600)
     generations = {key: generation for key, generation in generations.items() if generation}
+    return replace(index, generations=generations, boxes=boxes)
+
+
+def _apply_box_intents(
+    intents: Collection[Intent], index: BackupIndex, first_version: int
+) -> BackupIndex:
+    """Invalidate each box's credential that an unresolved command may have replaced."""
+    generations, boxes = dict(index.generations), dict(index.boxes)
+    for intent in intents:
+        if intent.role == "box":
+            key, entry = get_generation_key("box", intent.name), boxes.get(intent.name, BoxEntry())
+            generations[key] = compute_next_generation(generations.get(key, 0))
+            entry = entry.mark_revoked() if intent.is_revocation else entry
+            boxes[intent.name] = replace(entry, restored_version=first_version)
     return replace(index, generations=generations, boxes=boxes)
 
 

@@ -17,7 +17,7 @@ from mirabel.security.credentials import Role
 
 
 class ChangeRecords:
-    """Each file is JSON. Release 0.3.0 records, and answers with, only a box's generation.
+    """Each file is JSON. Releases up to 0.3.0 recorded only a box's generation.
 
     Commands may finish out of order, so a write never replaces a later record.
     """
@@ -29,16 +29,12 @@ class ChangeRecords:
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
         self._lock_file = operator_config_file.with_name(".records.lock")
 
-    def write_box(self, box_id: str, record: BoxSnapshot | int) -> None:
-        generation = record if isinstance(record, int) else record.generation
+    def write_box(self, box_id: str, record: BoxSnapshot) -> None:
         with self._lock_records():
-            _advance_generation(self._generation_directory / box_id, generation)
-            if isinstance(record, BoxSnapshot):
-                stored = _read_replaced_json(self._box_directory / box_id, BoxSnapshot)
-                if stored is None or record.is_after(stored):
-                    if record.entry.restored_version > (stored.fleet_revision[0] if stored else 0):
-                        _write_json(self._generation_directory / box_id, generation)
-                    _write_json(self._box_directory / box_id, record)
+            stored = _read_replaced_json(self._box_directory / box_id, BoxSnapshot)
+            if stored is None or record.is_after(stored):
+                _write_json(self._box_directory / box_id, record)
+                (self._generation_directory / box_id).unlink(missing_ok=True)
 
     def write_ca_file(self, ca_file: Path) -> None:
         paths = (str(self._directory.resolve()), str(ca_file.resolve()))
@@ -66,13 +62,13 @@ class ChangeRecords:
             _advance_generation(self._directory / f"{role}-generation", generation)
 
     def read_generation(self, role: Role) -> int:
-        return _read_json(self._directory / f"{role}-generation", int) or 0
+        return read_record(self._directory / f"{role}-generation", int) or 0
 
     def write_small_steps(self, is_shared: bool) -> None:
         _write_json(self._directory / "shares-small-steps", is_shared)
 
     def read_small_steps(self) -> bool | None:
-        is_shared: bool | None = _read_json(self._directory / "shares-small-steps", bool)
+        is_shared: bool | None = read_record(self._directory / "shares-small-steps", bool)
         return is_shared
 
     def write_tasks(self, tasks: tuple[TaskSpec, ...]) -> None:
@@ -82,7 +78,7 @@ class ChangeRecords:
                 _write_json(self._tasks_file, tasks)
 
     def read_tasks(self) -> tuple[TaskSpec, ...]:
-        return _read_json(self._tasks_file, tuple[TaskSpec, ...]) or ()
+        return read_record(self._tasks_file, tuple[TaskSpec, ...]) or ()
 
     @contextlib.contextmanager
     def _lock_records(self) -> Iterator[None]:
@@ -100,7 +96,7 @@ def _advance_generation(path: Path, generation: int) -> None:
 def _read_replaced_json(path: Path, value_type: Any) -> Any:
     """Return `None` for a damaged record, so that the next command repairs it."""
     with contextlib.suppress(InputError):
-        return _read_json(path, value_type)
+        return read_record(path, value_type)
     return None
 
 
@@ -110,10 +106,11 @@ def _write_json(path: Path, value: object) -> None:
 
 
 def _read_directory(directory: Path, value_type: Any) -> dict[str, Any]:
-    return {path.name: _read_json(path, value_type) for path in directory.glob("[!.]*")}
+    return {path.name: read_record(path, value_type) for path in directory.glob("[!.]*")}
 
 
-def _read_json(path: Path, value_type: Any) -> Any:
+def read_record(path: Path, value_type: Any) -> Any:
+    """Return `None` if `path` does not exist."""
     try:
         return msgspec.json.decode(path.read_bytes(), type=value_type)
     except FileNotFoundError:

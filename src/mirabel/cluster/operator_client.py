@@ -21,6 +21,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest
@@ -28,8 +29,8 @@ from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.commands import COMMAND_ID_BITS
 from mirabel.coordinator.registry import BoxSnapshot
-from mirabel.learning.model.spec import ModelSpec, TaskSpec
-from mirabel.security.credentials import Role, read_credential
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.security.credentials import VIEWER_NAME, read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
@@ -83,10 +84,14 @@ class CredentialRefusedError(ReplicaUnavailableError):
     """A replica answered 401. Unless a majority does, it may be one with another secret."""
 
 
+class CommandNotSentError(OperationError):
+    """The command failed before its first POST, so it cannot take effect."""
+
+
 class _Reply(NamedTuple):
     url: str
     body: bytes
-    lease_id: str | None  # a replica that runs 0.3.0 grants none
+    lease_id: str | None  # only the path of a command grants one
 
 
 class OperatorClient:
@@ -99,6 +104,7 @@ class OperatorClient:
         self.config = read_toml(config_file, OperatorConfig)
         self._timeout_s = timeout_s
         self._records = ChangeRecords(config_file)
+        self._intents = IntentLog(config_file)
         self._urls = list(self.config.coordinator_urls)  # the last one to answer is first
         for url in self.config.coordinator_urls:
             check_url(url, allow_plaintext=self.config.allow_plaintext)
@@ -185,19 +191,63 @@ class OperatorClient:
 
     def issue_viewer_credential(self) -> str:
         return self.replace_credential(
-            "viewer", lambda: self._call("POST", "/v1/admin/viewer-credential", str)
+            Intent("viewer", VIEWER_NAME),
+            lambda: self._call("POST", "/v1/admin/viewer-credential", str),
         )
 
-    def replace_credential(self, role: Role, run_command: Callable[[], str]) -> str:
+    def replace_credential(self, intent: Intent, run_command: Callable[[], str]) -> str:
         """Return the credential that `run_command` gets, and record its generation."""
         earlier_generation = 0
         with contextlib.suppress(InputError, OSError):  # the write repairs or reports it
-            earlier_generation = self._records.read_generation(role)
-        credential = run_command()
-        with _warn_if_unrecorded(f"the {role}'s credential"):
+            earlier_generation = self._records.read_generation(intent.role)
+
+        def record_credential(credential: str) -> None:
             generation = int(credential.split(".")[-2])
-            self._records.write_generation(role, generation, earlier_generation)
-        return credential
+            self._records.write_generation(intent.role, generation, earlier_generation)
+
+        return self._run_with_intent(intent, run_command, record_credential)
+
+    def _run_with_intent(
+        self, intent: Intent, run_command: Callable[[], T], record_result: Callable[[T], None]
+    ) -> T:
+        """A directory that cannot be written must not prevent a revocation, so it only warns."""
+        with contextlib.ExitStack() as stack:
+            path = None
+            try:
+                path = stack.enter_context(self._intents.record_intent(intent))
+            except OSError as error:
+                logger.warning("Cannot record the intent of `%s`: %s", intent.command, error)
+            try:
+                result = run_command()
+            except CommandNotSentError:
+                if path and not intent.is_revocation:  # a restore still applies a revocation
+                    self._intents.remove_intent(path)
+                raise
+            with _warn_if_unrecorded(intent.name):
+                record_result(result)
+                if path:
+                    self._intents.remove_intent(path)
+            return result
+
+    def resolve_intents(self) -> None:
+        """Cancel what remains of each interrupted command, and record the resulting state."""
+        try:
+            for path, intent in self._intents.read_abandoned_intents().items():
+                self._resolve_intent(intent)
+                self._intents.remove_intent(path)
+        except (InputError, OperationError, OSError) as error:
+            logger.warning("Cannot resolve an interrupted command: %s", error)
+
+    def _resolve_intent(self, intent: Intent) -> None:
+        reply = self._send_retried("POST", f"/v1/admin/cancel/{intent.role}/{intent.name}")
+        if intent.role != "box":
+            self._records.write_generation(intent.role, int(reply))
+            return
+        snapshot = msgspec.json.decode(reply, type=BoxSnapshot)
+        if snapshot.generation:
+            self._records.write_box(intent.name, snapshot)
+        if intent.is_revocation and not snapshot.entry.revoked:
+            logger.warning("`%s` was interrupted, and the box is not revoked", intent.command)
 
     def freeze_fleet(self) -> FleetState:
         return self._call("POST", "/v1/admin/freeze", FleetState)
@@ -259,39 +309,30 @@ class OperatorClient:
         """Return the encoded `Publication`."""
         path = f"/v1/admin/publish?record=true&{query}"
         reply = self.send_with_failover("POST", path, content, REPLY_TIMEOUT_S)
-        result, tasks = _split_reply(reply, tuple[TaskSpec, ...])
+        result, tasks = msgspec.json.decode(reply, type=tuple[msgspec.Raw, tuple[TaskSpec, ...]])
         with _warn_if_unrecorded("the tasks and classes"):
-            tasks = tasks or self._call("GET", "/v1/architecture", ModelSpec).tasks
             self._records.write_tasks(tasks)
-        return result
+        return bytes(result)
 
     def _change_box(self, action: str, box_id: str, tags: Sequence[str]) -> bytes:
         parse_tags(tags)
         query = urlencode({"record": "true", "tag": tags}, doseq=True)
         path = f"/v1/admin/{action}/{validate_box_id(box_id)}?{query}"
-        has_ended = threading.Event()
-        threading.Thread(
-            target=self._poll_box_record, args=(box_id, has_ended), daemon=True
-        ).start()
-        try:
-            result, snapshot = _split_reply(self.send_with_failover("POST", path), BoxSnapshot)
-        finally:
-            has_ended.set()
-        with _warn_if_unrecorded(box_id):
-            record = snapshot or self.read_box_snapshot(box_id)
-            self._records.write_box(box_id, record)
-        return result
 
-    def _poll_box_record(self, box_id: str, has_ended: threading.Event) -> None:
-        """Record a change before its reply, which waits for every peer and may be interrupted."""
-        recorded = None
-        while not has_ended.wait(_RETRY_INTERVAL_S):
-            with contextlib.suppress(OperationError, OSError, msgspec.DecodeError):
-                record = self.read_box_snapshot(box_id)
-                is_changed = record.generation != 0
-                if is_changed and record != recorded and not has_ended.is_set():
-                    self._records.write_box(box_id, record)
-                    recorded = record
+        def run_command() -> tuple[msgspec.Raw, BoxSnapshot]:
+            return self._call("POST", path, tuple[msgspec.Raw, BoxSnapshot])
+
+        def record_reply(reply: tuple[msgspec.Raw, BoxSnapshot]) -> None:
+            self._records.write_box(box_id, reply[1])
+
+        if action == "tag":
+            reply = run_command()
+            with _warn_if_unrecorded(box_id):
+                record_reply(reply)
+        else:
+            intent = Intent("box", box_id, is_revocation=action == "revoke")
+            reply = self._run_with_intent(intent, run_command, record_reply)
+        return bytes(reply[0])
 
     def read_box_snapshot(self, box_id: str) -> BoxSnapshot:
         path = f"/v1/admin/generation/{validate_box_id(box_id)}?entry=true"
@@ -312,7 +353,21 @@ class OperatorClient:
 
         Every attempt of a POST carries one revision and command id. So the command takes effect at
         most once, and fails if a later one overtakes it while it waits for a paused replica.
+        A POST that succeeds also resolves the intents of earlier commands.
         """
+        reply = self._send_retried(method, path, body, reply_timeout_s, retry_timeout_s)
+        if method == "POST":
+            self.resolve_intents()
+        return reply
+
+    def _send_retried(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        reply_timeout_s: float | None = None,
+        retry_timeout_s: float | None = None,
+    ) -> bytes:
         timeout_s = self._timeout_s if retry_timeout_s is None else retry_timeout_s
         read_timeout_s = _READ_TIMEOUT_S / 2
 
@@ -323,9 +378,12 @@ class OperatorClient:
                 read_timeout_s *= 2
             return self._read_first_reply(path, urls, errors, max(read_timeout_s, _READ_TIMEOUT_S))
 
-        reply = self._retry_replicas(read_reply, timeout_s)
         if method == "GET":
-            return reply.body
+            return self._retry_replicas(read_reply, timeout_s).body
+        try:
+            reply = self._retry_replicas(read_reply, timeout_s)
+        except OperationError as error:
+            raise CommandNotSentError(str(error)) from None
         query = f"revision={int(reply.body)}&command={secrets.randbits(COMMAND_ID_BITS)}"
         command_path = f"{path}{'&' if '?' in path else '?'}{query}"
         unused_replies = {reply.url: reply}
@@ -341,8 +399,6 @@ class OperatorClient:
         self, url: str, path: str, body: bytes | None, timeout_s: float | None, lease_id: str | None
     ) -> bytes:
         """Renew the lease until the replica replies. Give up once the lease has expired."""
-        if lease_id is None:
-            return self.send_request(url, "POST", path, body, timeout_s)
         outcome, deadline_s = Future[bytes](), time.monotonic() + LEASE_DURATION_S
         is_abandoned = threading.Event()
 
@@ -517,14 +573,6 @@ def _warn_if_unrecorded(subject: str) -> Iterator[None]:
         yield
     except (OperationError, OSError) as error:
         logger.warning("A restore will not repeat this change of %s: %s", subject, error)
-
-
-def _split_reply(reply: bytes, record_type: type[T]) -> tuple[bytes, T | None]:
-    """Return a command's result and its record, which a replica that runs 0.3.0 omits."""
-    if not reply.startswith(b"["):
-        return reply, None
-    result, record = msgspec.json.decode(reply, type=tuple[msgspec.Raw, msgspec.Raw])
-    return bytes(result), msgspec.json.decode(record, type=record_type)
 
 
 def validate_box_id(box_id: str) -> str:

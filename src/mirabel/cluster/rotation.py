@@ -14,12 +14,13 @@ from urllib.parse import urlsplit
 from mirabel.cluster.backups import create_replica_client, read_coordinator_configs
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
+from mirabel.cluster.intents import Intent
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
 from mirabel.security.certificates import KeyPair, create_authority, issue_certificate
-from mirabel.security.credentials import generate_secret, read_secret
+from mirabel.security.credentials import OPERATOR_NAME, generate_secret, read_secret
 
 Step = Literal["add", "promote", "retire"]
 
@@ -87,7 +88,7 @@ def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
     """Revoke the operator's credential and write a new one. The old one may be lost."""
     client = create_replica_client(layout)
     credential = client.replace_credential(
-        "operator",
+        Intent("operator", OPERATOR_NAME),
         lambda: client.send_with_failover("POST", "/v1/replica/operator-credential").decode(),
     )
     write_atomically(client.config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)

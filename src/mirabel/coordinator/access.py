@@ -14,7 +14,7 @@ import secrets
 from typing import Literal
 
 from mirabel.coordinator.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
-from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY
 from mirabel.security.credentials import (
     AuthenticationError,
@@ -97,6 +97,14 @@ class AccessControl:
                 await self.refresh_cache()
                 return credential
 
+    async def cancel_commands(self, name: str, role: Role) -> int:
+        """Make every delayed command for `name` fail its precondition. Return the generation."""
+        key = get_generation_key(role, name)
+        while True:
+            entry = await self._store.read_key(key) or Entry(b"0", 0)
+            if await self._store.compare_and_swap(key, entry.revision, entry.value):
+                return int(entry.value)
+
     def plan_generation(
         self,
         action: Literal["enroll", "revoke"],
@@ -114,8 +122,7 @@ class AccessControl:
         is_repeat = stored_generation % 2**COMMAND_ID_BITS in hashes
         if not precondition.check_revision(revision, command_id if is_repeat else None):
             return stored_generation
-        change_count = (max(stored_generation, UNORDERED_GENERATION_MAX) >> COMMAND_ID_BITS) + 1
-        return change_count << COMMAND_ID_BITS | hashes[0]
+        return compute_next_generation(stored_generation, hashes[0])
 
     async def refresh_periodically(self) -> None:
         """Keep the cache fresh until cancelled."""
@@ -156,6 +163,12 @@ class AccessControl:
     def _is_valid(self, identity: Identity) -> bool:
         key = get_generation_key(identity.role, identity.name)
         return identity.generation == self._generations.get(key, 0)
+
+
+def compute_next_generation(generation: int, command_hash: int = 0) -> int:
+    """With the default `command_hash`, no command has issued a credential for the result."""
+    change_count = (max(generation, UNORDERED_GENERATION_MAX) >> COMMAND_ID_BITS) + 1
+    return change_count << COMMAND_ID_BITS | command_hash
 
 
 def get_generation_key(role: Role, name: str) -> str:

@@ -51,7 +51,7 @@ class BoxCommands:
             number = self._access.plan_generation("revoke", old.generation, revision, precondition)
             is_unknown = old.generation == 0 and old.entry == BoxEntry()
             is_only_revoked = old.entry.is_only_revoked or is_unknown
-            entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
+            entry = replace(old.entry.mark_revoked(), is_only_revoked=is_only_revoked)
             if number != old.generation:
                 entry = replace(entry, restored_version=self._restored_version)
             return replace(old, generation=number, entry=entry)

@@ -27,6 +27,7 @@ class BoxEntry(Message, frozen=True):
     tags: dict[str, str] = {}  # noqa: RUF012 (msgspec copies empty defaults)
     revoked: bool = False
     is_only_revoked: bool = False  # no other command has named the id, so it may be mistyped
+    is_state_unknown: bool = False  # a restore could not tell `enroll` from `revoke`
     last_command_id: int | None = None  # set if the last change was that of `tag`
     restored_version: int = 0  # of the last restore before the generation changed
 
@@ -38,7 +39,10 @@ class BoxEntry(Message, frozen=True):
         return replace(self, tags=merged, last_command_id=None)
 
     def mark_enrolled(self) -> Self:
-        return replace(self, revoked=False, is_only_revoked=False)
+        return replace(self, revoked=False, is_only_revoked=False, is_state_unknown=False)
+
+    def mark_revoked(self) -> Self:
+        return replace(self, revoked=True, is_state_unknown=False)
 
 
 class BoxSnapshot(Message, frozen=True):

@@ -17,6 +17,8 @@ POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
 POST /v1/admin/tag/{box_id}          the box's tags; this and enroll take `tag=KEY=VALUE` repeatedly
 POST /v1/admin/revoke/{box_id}       204
 POST /v1/admin/viewer-credential     a credential for the metrics; replaces any earlier one
+POST /v1/admin/cancel/{role}/{name}  fails every delayed change of that credential. It answers with
+                                     a box's BoxSnapshot, or with another role's generation
 GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential; with
                                      `entry=true`, a BoxSnapshot
 POST /v1/lease                       204; renews the lease that `LEASE_HEADER` names

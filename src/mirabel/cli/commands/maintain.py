@@ -36,6 +36,7 @@ def back_up_fleet(
     show_progress = partial(track_progress, "Saving")
     try:
         index, is_confirmed = write_backup(client, output, show_progress), True
+        client.resolve_intents()
     except OperationError as error:
         if not is_majority_lost(client):
             raise

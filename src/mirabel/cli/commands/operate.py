@@ -34,9 +34,15 @@ def show_status(
 ) -> None:
     """Show the open round, the model version, the task weights and each replica's health."""
     from mirabel.cli.fleet_views import print_status, summarize_statuses
+    from mirabel.cluster.intents import IntentLog
 
-    statuses = create_operator_client(data_dir, config).get_statuses()
-    summary = summarize_statuses(statuses)
+    client = create_operator_client(data_dir, config)
+    summary = summarize_statuses(client.get_statuses())
+    intents = IntentLog(client.config_file).read_abandoned_intents().values()
+    summary.warnings += tuple(
+        f"`{command}` did not finish, so a restore would invalidate that credential; repeat it"
+        for command in sorted({intent.command for intent in intents})
+    )
     (print_json if json else print_status)(summary)
     if summary.blocked_reason:
         raise OperationError(f"no round can commit: {summary.blocked_reason}")

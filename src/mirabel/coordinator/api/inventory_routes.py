@@ -30,11 +30,14 @@ from mirabel.coordinator.protocol.records import Head
 from mirabel.security.credentials import (
     VIEWER_NAME,
     Identity,
+    Role,
     issue_credential,
     verify_authorization,
 )
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
+
+_CANCEL_PATH = "/v1/admin/cancel/{role:box|viewer|operator}/{name}"
 
 
 class InventoryRoutes:
@@ -59,6 +62,8 @@ class InventoryRoutes:
             web.post("/v1/admin/tag/{box_id}", self._post_tags),
             web.get("/v1/admin/viewer-credential", self._get_viewer_revision),
             web.post("/v1/admin/viewer-credential", self._post_viewer_credential),
+            web.get(_CANCEL_PATH, self._get_credential_revision),
+            web.post(_CANCEL_PATH, self._post_cancellation),
             web.post(LAST_REPORTS_PATH, self._post_last_reports),
             *self._revocations.list_routes(),
         ]
@@ -200,6 +205,22 @@ class InventoryRoutes:
         await self._revocations.wait_for_peers()
         return create_json_reply(credential)
 
+    async def _get_credential_revision(self, request: web.Request) -> web.Response:
+        await self._node.admit_request(request, "operator", "replica", allows_halt=True)
+        return create_json_reply(await self._node.access.read_revision(*_parse_identity(request)))
+
+    async def _post_cancellation(self, request: web.Request) -> web.Response:
+        """A cancellation is harmless at any time, so it has no precondition."""
+        node = self._node
+        await node.access.confirm(
+            await node.admit_request(request, "operator", "replica", allows_halt=True)
+        )
+        name, role = _parse_identity(request)
+        generation = await node.access.cancel_commands(name, role)
+        if role == "box":
+            return create_json_reply(await self._commands.read_snapshot(name))
+        return create_json_reply(generation)
+
     async def _post_last_reports(self, request: web.Request) -> web.Response:
         verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
         return web.Response(body=encode_frame_header(self._monitor.list_reports()))
@@ -208,6 +229,11 @@ class InventoryRoutes:
 def _parse_box_id(request: web.Request) -> str:
     box_id: str = parse_parameter("box_id", request.match_info["box_id"], Identifier)
     return box_id
+
+
+def _parse_identity(request: web.Request) -> tuple[str, Role]:
+    name = parse_parameter("name", request.match_info["name"], Identifier)
+    return name, parse_parameter("role", request.match_info["role"], Role)
 
 
 def _parse_tags(request: web.Request) -> dict[str, str | None]:

@@ -14,7 +14,7 @@ from mirabel.coordinator.api.replies import (
     parse_precondition,
 )
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
+from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX, format_ids
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.witness import remove_witness_id
 from mirabel.wire.boxes import Health
@@ -68,13 +68,23 @@ class OperatorRoutes:
         status = self._node.get_status()
         status = msgspec.structs.replace(
             status,
-            warnings=(*status.warnings, *list_privacy_warnings(self._node)),
+            warnings=(*status.warnings, *self._list_operator_warnings()),
             box_counts_by_version=box_counts,
             live_errors=tuple(self._node.monitor.compare_variants()),
             box_count_without_record=len(box_ids),
             box_ids_without_record=tuple(box_ids[:LISTED_ID_COUNT_MAX]),
         )
         return create_json_reply(status)
+
+    def _list_operator_warnings(self) -> list[str]:
+        warnings = list_privacy_warnings(self._node)
+        entries = self._node.registry.entries
+        if box_ids := [box_id for box_id, entry in entries.items() if entry.is_state_unknown]:
+            warnings.append(
+                "a restore kept the credential that release 0.3.0 or older recorded, but not "
+                f"whether the box is revoked; repeat `revoke` or `enroll`: {format_ids(box_ids)}"
+            )
+        return warnings
 
     def _get_restricted_status(self) -> ReplicaStatus:
         """Return what a credential that may have been revoked is allowed to read."""
