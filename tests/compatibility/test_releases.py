@@ -19,6 +19,7 @@ import safetensors.numpy
 from mirabel import load_model, read_dataset
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.outbox import Outbox
+from mirabel.cli.fleet_setup import migrate_small_steps
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.ports import PortReservation
@@ -191,6 +192,19 @@ def test_fleet_of_two_boxes_resumes_and_its_boxes_get_later_versions(root):
         assert assert_same_answers(cluster, expected) == {version}
         later_version = cluster.create_operator_client().roll_back(version).model.version
         wait_until(lambda: assert_same_answers(cluster, expected) == {later_version})
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("root", ["0.4.0"], indirect=True)
+def test_fleet_of_two_boxes_gives_no_new_box_its_steps_by_default(root):
+    fleet = root / "pair/fleet"
+    with LocalCluster(fleet) as cluster:
+        with pytest.raises(OperationError, match="--accept-small-steps"):
+            invoke_command("enroll", "third", "--data-dir", fleet)
+        assert "`mirabel small-steps on`" in invoke_command("status", "--data-dir", fleet, "--json")
+        client = cluster.create_operator_client()
+        migrate_small_steps(client, cluster.layout, print)
+        assert client.read_small_steps().shares_small_steps
 
 
 def test_box_keeps_its_labels_and_its_update(root):
