@@ -120,6 +120,7 @@ async def _run_tasks(node: Node) -> None:
             tasks.create_task(disk.probe_periodically())
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
+        tasks.create_task(restart_on_error(node.outdated_state.follow_commands))
         tasks.create_task(keep_deadline(node, started_at))
         tasks.create_task(RoundTimer(node).close_rounds())
         period_s = node.config.fleet.round_period_s

@@ -25,6 +25,7 @@ from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
 from mirabel.coordinator.one_way_peers import OneWayPeers
+from mirabel.coordinator.outdated_state import OutdatedState
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
@@ -72,6 +73,9 @@ class Node:
             self.membership.store,
             self.replica.head_store,
             self.replica.view,
+        )
+        self.outdated_state = OutdatedState(
+            self.replica, config.fleet.model.tasks, config.validation_file is not None
         )
         spool = UploadSpool(config.data_dir / "spool")
         self.ingest = Ingest(self.replica, self.aggregator, spool, self.frontend)
@@ -325,7 +329,7 @@ class Node:
             logger.warning("rounds_blocked", extra={"reason": reason})
         self._blocked_reason = reason
         warnings = self.guidance.mismatches.list_warnings(asyncio.get_running_loop().time())
-        warnings += self.monitor.list_warnings()
+        warnings += self.monitor.list_warnings() + self.outdated_state.warnings
         if failure := self.replica.catch_up_failures.get_lasting_failure():
             warnings += (failure,)
         if len(warnings) > len(self._warnings):
