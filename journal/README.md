@@ -3,6 +3,21 @@
 Each entry records one design decision: the problem, every option that was tried with its numbers, and the
 choice. An entry describes the code of its day. The [manual](../README.md#documentation) describes today's.
 
+## The decisions that shape the system
+
+| Decision | Entries |
+| --- | --- |
+| A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
+| A user's PyTorch model is served in INT8 where that pays | [The runtime](model-runtime.md), [INT8](int8-by-default.md) |
+| A drift gets its own variant, and an early commit | [Variants](variants.md), [early commits](early-commits.md) |
+| Large models train only scales, shifts and heads | [Scales](scales.md), [the codec](update-codec.md) |
+| One controller splits leftover compute between tasks | [The controller](controller.md) |
+| A round is one compare-and-swap, and a receipt follows an fsync on a majority | [The protocol](round-protocol.md), [receipts](receipts-after-fsync.md) |
+| No node trusts its own disk after a restart | [Replicas](safe-rejoin.md), [etcd's results](confirmed-results.md), [boxes](box-boot-rule.md) |
+| Stored data opens for ever, and only the previous release runs beside this one | [Compatibility](compatibility.md) |
+
+Every entry follows, by subject.
+
 ## Serving
 
 - [Admission and the just-enough reservation](serving-scheduler.md)
