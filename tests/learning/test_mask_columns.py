@@ -68,6 +68,7 @@ def test_an_unreadable_column_of_masks_is_refused(tmp_path, cells):
         (("dog;", "dog; pram;", "None"), (("dog", "pram"), [0b01, 0b11, 0])),
         (("car;red", "red;car", "bus;red"), (("bus", "car", "red"), [0b110, 0b110, 0b101])),
         (("0;1", "1;0"), ((), [0b10, 0b01])),
+        (("0;1", "1;2"), ((), [0b011, 0b110])),
         (("false;true", ""), ((), [0b10, 0])),
     ],
 )

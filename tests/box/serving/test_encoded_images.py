@@ -77,6 +77,19 @@ def test_triton_client_gets_answers_and_labels_train_the_resized_frames(server, 
     np.testing.assert_array_equal(server.shared_state.read_examples().inputs, rows)
 
 
+def test_server_keeps_the_colours_where_a_data_channel_is_zero(tmp_path):
+    spec = ModelSpec(SPEC.tasks, SPEC.factory, input_shape=(8, 8, 4), fourth_channel="data")
+    Image.new("RGBA", (16, 16), (200, 100, 50, 0)).save(file := io.BytesIO(), "PNG")
+    with run_server_process(tmp_path, spec=spec) as server:
+        reply = server.send_request(encode_base64_request([file.getvalue()]))
+        expected = server.predict_probabilities(
+            1, np.full((1, 8, 8, 4), (200, 100, 50, 0), np.uint8)
+        )
+        assert server.send_request(encode_base64_request([JPEG])).status == 400
+    outputs = {item["name"]: item["data"] for item in reply.document["outputs"]}
+    np.testing.assert_allclose(outputs["probabilities"], expected.ravel(), atol=1e-5)
+
+
 @pytest.mark.parametrize("shape", [[1], [1, 1]])
 def test_json_carries_a_file_as_base64(server, shape):
     outputs = server.send_request(encode_base64_request([JPEG], shape)).document["outputs"]

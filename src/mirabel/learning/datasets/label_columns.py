@@ -231,11 +231,12 @@ def _find_positional_cell(items: _Items, known_names: set[str]) -> str | None:
     """Return a cell that would lose information if it were read as a set of classes."""
     lists = {tuple(values) for values in items.values() if values}
     has_one_length = len(set(map(len, lists))) == 1
+    has_only_pairs = lists <= {("0", "1"), ("1", "0")}
     for cell, values in items.items():
         distinct = set(values)
         has_repeat = len(distinct) < len(values)
         if len(values) > 1 and distinct <= _FLAGS:
-            if has_repeat or has_one_length or distinct != {"0", "1"}:
+            if has_repeat or has_only_pairs or distinct != {"0", "1"}:
                 return cell
         elif has_one_length and not distinct <= known_names:
             is_swapped_pair = len(values) == len(lists) == 2 and (values[1], values[0]) in lists
