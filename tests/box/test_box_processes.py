@@ -257,7 +257,12 @@ async def test_published_task_is_served_and_trained_until_a_rollback(box, fleet)
 
 
 async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box, fleet):
-    box.config = msgspec.structs.replace(box.config, device=DeviceSettings("metered"))
+    # The labels raise an alarm, whose epochs would spread them over several updates.
+    overrides = {"training.drift_epoch_count": 0}
+    settings = msgspec.structs.replace(box.config.fleet, policy_overrides=overrides)
+    box.config = msgspec.structs.replace(
+        box.config, device=DeviceSettings("metered"), fleet=settings
+    )
     await box.start()
     await box.send_labels(20)
     box.process.terminate()

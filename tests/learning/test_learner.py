@@ -73,12 +73,35 @@ def test_training_stops_after_its_epochs_and_resumes_with_new_labels():
 
 
 @pytest.mark.parametrize(
-    ("policy_name", "example_count", "now_s"), [("dpp", 0, 1), ("dpp", 99, 500), ("frozen", 99, 1)]
+    ("policy_name", "example_count", "now_s"), [("dpp", 0, 1), ("frozen", 99, 1)]
 )
 def test_without_training_no_update_is_built(policy_name, example_count, now_s):
     learner = create_learner(policy_name, example_count=example_count)
     assert run_steps(learner, now_s) == []
     assert learner.build_update() is None
+
+
+@pytest.mark.parametrize(("used_position", "step_count"), [(0, 20), (102, 0)])
+def test_old_labels_are_trained_on_again_unless_they_are_used_up(used_position, step_count):
+    learner = create_learner(example_count=102)
+    assert len(run_steps(learner)) == 20
+    learner.start_round(WEIGHTS, 2, used_position)
+    assert len(run_steps(learner, now_s=5000.0)) == step_count
+
+
+def test_one_step_does_not_use_up_a_drifts_batch_of_labels():
+    learner = create_learner(example_count=0)
+    learner.discard_examples(0, 0.0)
+    learner.add_examples(create_examples(67), 0.5)
+    records = []
+    for step_count_max in (1, 1000, 1000):
+        run_steps(learner, count_max=step_count_max)
+        if progress := learner.get_progress():
+            records.append(progress.record)
+        learner.start_round(WEIGHTS, 2)
+    first, second = records
+    assert first.example_counts[0] + second.example_counts[0] == 67
+    assert second.step_count > 100
 
 
 def test_a_box_with_no_wrong_answer_sends_its_counts_and_no_change():

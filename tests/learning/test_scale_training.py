@@ -124,7 +124,9 @@ def test_a_step_spends_the_credit_of_every_label_in_its_batch():
 
 def test_a_batch_replays_frames_that_are_older_than_the_window():
     policy = get_policy("dpp", {"training.parameters": "scales", "training.replay_fraction": 0.25})
-    learner = create_learner(*anchor_version_1(), create_frames(100, 2, is_dark=True), policy)
+    model, weights = anchor_version_1()
+    learner = create_learner(model, weights, create_frames(100, 2, is_dark=True), policy)
+    learner.start_round(weights, 2, used_position=100 * model.task_count)
     learner.add_examples(list_examples(create_frames(100, 3)), 600.0)
     is_dark = learner.plan_step(600.0).batch.inputs[..., 0].max(axis=(1, 2)) < 60
     assert 1 <= is_dark.sum() <= 4

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 
 from mirabel.learning.exchange.updates import decode_update
@@ -13,11 +14,11 @@ MODEL = load_small_model()
 WEIGHTS = MODEL.initialize_weights(0)
 
 
-def create_learner(overrides, is_counted=True):
+def create_learner(overrides, is_new=True):
     learner = VariantLearner(MODEL, get_policy("dpp", overrides), ComputeCosts(), 0)
-    learner.start_round(WEIGHTS, 1, 0)
+    learner.start_round(WEIGHTS, 1, 0, used_position=0 if is_new else 20)
     examples = serve_examples(MODEL, WEIGHTS, create_data(20, 0), 0)
-    learner.add_examples(examples, 1.0, is_counted=is_counted)
+    learner.add_examples(examples, 1.0, np.arange(1, 21))
     return learner
 
 
@@ -37,11 +38,11 @@ def test_a_box_that_does_not_train_keeps_no_rows_for_a_trial(is_training):
     assert len(learner.run_step(step).scores) == is_training
 
 
-@pytest.mark.parametrize("is_counted", [True, False])
-def test_adaptation_fits_only_new_labels_and_comes_before_training(is_counted):
-    learner = create_learner({"adaptation.enabled": True}, is_counted)
+@pytest.mark.parametrize("is_new", [True, False])
+def test_adaptation_fits_only_new_labels_and_comes_before_training(is_new):
+    learner = create_learner({"adaptation.enabled": True}, is_new)
     learner.run_step(learner.plan_step(1.0))
-    assert (learner.take_adapted_heads() is not None) == is_counted
+    assert (learner.take_adapted_heads() is not None) == is_new
     assert learner.plan_step(1.0) is not None
 
 

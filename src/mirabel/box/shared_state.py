@@ -15,13 +15,11 @@ import zlib
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from mirabel.box.frame_samples import FrameSamples
 from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
-from mirabel.box.storage.label_log import UNASSIGNED_ROUND, LogPosition
-from mirabel.box.training.label_assignment import LabelAssignment
+from mirabel.box.storage.label_log import LogPosition
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
@@ -37,7 +35,6 @@ SWAP_COUNT_MAX = 32
 LABEL_FLUSH_COUNT_MAX = 128
 
 _PATH_BYTES_MAX = 4096
-_ASSIGNMENT_BYTES_MAX = 4000
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
 _VERSION_FORMAT = struct.Struct("qqQ")  # version, variant and a mask of tasks; two paths follow
@@ -45,7 +42,7 @@ _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the v
 _LABEL_FORMAT = struct.Struct("=qq?qb")  # the fields of `Examples` that follow the inputs
 _SWAP_FORMAT = struct.Struct("dqq")
 _POSITION_FORMAT = struct.Struct("qq")
-_FLUSH_FORMAT = struct.Struct("dqqq")
+_FLUSH_FORMAT = struct.Struct("dqq")
 _READ_ATTEMPT_COUNT = 100
 
 
@@ -71,7 +68,6 @@ class LabelFlush(NamedTuple):
 
     time_s: float
     end: LogPosition
-    round: int  # whose update counts them; it may have begun after they were stored
 
 
 def _allocate_counters(count: int) -> "memoryview[int]":
@@ -192,15 +188,11 @@ class SharedState:
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
-        self.label_round = _allocate_counters(1)  # the `round` of the next `LabelRecord`
-        self._boot_assignment = _Record(b"", _ASSIGNMENT_BYTES_MAX)
-        self.counted_round = _allocate_counters(1)  # as in `TrainingJob`; it outlives an agent
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
         self.live_count_ledger = _Record(b"", LEDGER_BYTES_MAX)
 
         # The trainer writes these.
         self.trainer_read_failure_count = _allocate_counters(1)  # of model and base files
-        self.has_trainer_read_labels = _allocate_counters(1)  # 1 once any of this boot has
         self._training_us = _allocate_counters(1)
         self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
         self.heads_write_count = _allocate_counters(1)
@@ -331,33 +323,14 @@ class SharedState:
             self.list_label_flushes(),
         )
         if not flushes or end > flushes[-1].end:
-            content = self._label_flushes.read() + _FLUSH_FORMAT.pack(
-                now_s, *end, self.label_round[0]
-            )
+            content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
-
-    def assign_label_rounds(self, assignment: LabelAssignment) -> None:
-        """Replace `UNASSIGNED_ROUND`. Call this before the trainer gets a job."""
-        if not self._boot_assignment.read():
-            self._boot_assignment.write(msgspec.msgpack.encode(assignment))
-        content = b""
-        for time_s, end, old_round in self.list_label_flushes():
-            is_unassigned = old_round == UNASSIGNED_ROUND
-            new_round = assignment.get_label_round(time_s) if is_unassigned else old_round
-            content += _FLUSH_FORMAT.pack(time_s, *end, new_round)
-        self._label_flushes.write(content)
-
-    def read_boot_assignment(self) -> LabelAssignment:
-        """Return the first assignment of this boot, which applies to earlier boots' labels."""
-        if content := self._boot_assignment.read():
-            return msgspec.msgpack.decode(content, type=LabelAssignment)
-        return LabelAssignment()
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""
         return [
-            LabelFlush(time_s, LogPosition(*end), round_number)
-            for time_s, *end, round_number in _FLUSH_FORMAT.iter_unpack(self._label_flushes.read())
+            LabelFlush(time_s, LogPosition(*end))
+            for time_s, *end in _FLUSH_FORMAT.iter_unpack(self._label_flushes.read())
         ]
 
     # Called in the server.

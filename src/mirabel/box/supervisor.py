@@ -19,7 +19,7 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.quota_pacer import QuotaPacer
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import UNASSIGNED_ROUND, find_log_end
+from mirabel.box.storage.label_log import find_log_end
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.trainer import run_trainer
 from mirabel.common.cores import restrict_cores_to_quota
@@ -222,7 +222,6 @@ def _run_children(
         stack.callback(server.stop, STOP_TIMEOUT_S)
         shared_state.set_label_log_end(find_log_end(config.data_dir))
         shared_state.record_label_flush(time.monotonic())
-        shared_state.label_round[0] = UNASSIGNED_ROUND
         gc.freeze()
         server.start()
         listener.close()

@@ -4,6 +4,7 @@ A lead is a duration before the round's end. Every margin is a fraction of the r
 fixed bounds, so the same rules hold for rounds of 4 s and of 120 s.
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -58,7 +59,7 @@ class UploadPlanner:
         self._checkpoint_delays_s: deque[float] = deque(maxlen=MEASUREMENT_COUNT)
 
     def record_upload(self, byte_count: int, duration_s: float, *, completed: bool) -> None:
-        """Record the time from the first attempt to the receipt, or to the round's close."""
+        """`duration_s` is the time with progress, so that an outage is not taken for a rate."""
         # The duration of an incomplete upload is only a lower bound.
         duration_s *= 1 if completed else 2
         self._uploads.append((max(byte_count, TRANSFER_BYTES_MIN), duration_s))
@@ -74,18 +75,23 @@ class UploadPlanner:
         return max(duration_s * byte_count / size for size, duration_s in self._uploads)
 
     def plan_upload(
-        self, pacing_lead_s: float, byte_count: int, is_urgent: bool = False
+        self,
+        pacing_lead_s: float,
+        byte_count: int,
+        is_urgent: bool = False,
+        round_duration_s: float = math.inf,
     ) -> UploadSchedule:
         """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends."""
         period_s = self._round_period_s
+        duration_s = min(round_duration_s, period_s)
         lead_s = max(pacing_lead_s, get_failover_s(period_s))
         if is_urgent:
             lead_s -= get_failover_s(period_s) - get_failover_s(URGENT_PERIOD_FRACTION * period_s)
         # A large model's last step and its encoding take seconds. A longer lead than the limit
         # would cost more training than falling back to the previous checkpoint.
         measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
-        encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, period_s / 8))
+        encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, duration_s / 8))
         transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
         # At least a third of the round remains for the download and for training.
-        start_lead_s = min(lead_s + transfer_s, 2 / 3 * period_s)
+        start_lead_s = min(lead_s + transfer_s, 2 / 3 * duration_s)
         return UploadSchedule(start_lead_s + encoding_s, start_lead_s)

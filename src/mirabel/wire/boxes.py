@@ -92,7 +92,7 @@ class Report(Message, frozen=True, array_like=True):
     drift: DriftStatus = DriftStatus()
     model_format: NonNegativeInt = 2  # the newest that the box loads, unless it runs 0.1.0
     hang_age_s: NonNegativeFloat | None = None  # since its server hung; 0 while it does
-    # `None` if the box, or a replica that relayed the report, runs 0.3.0 or older.
+    # Of each model that has had labels, including the served one.
     earlier_counts: (
         Annotated[tuple[EarlierModelCounts, ...], msgspec.Meta(max_length=16)] | None
     ) = None
@@ -109,8 +109,7 @@ class Directive(Message, frozen=True, array_like=True):
     guidance: TaskGuidance
     signature: Signature | None = None  # of `model`, if it is above the report's `witness_version`
     lacks_update: bool = False  # the replicas have lost the box's update for this round
-    # For each freeze that ended in the last two round periods, the times since its start and end.
-    # Frozen time is no part of those periods. A current freeze is last, with an end of 0.
+    # Always empty. Boxes of 0.4.0 decode this position of the array, so no other field may take it.
     freeze_ages_s: tuple[tuple[float, float], ...] = ()
 
 
@@ -131,7 +130,7 @@ class UploadStatus(Message, frozen=True):
 
 class Health(Message, frozen=True):
     ready: bool = True
-    # Whether an upload that makes no progress may be waiting for its turn. 0.3.0 does not say.
+    # Whether an upload that makes no progress may be waiting for its turn.
     has_upload_backlog: bool = True
 
 

@@ -164,6 +164,8 @@ class CoordinatorClient:
         self._failover_time_s = 0.0
         self._slow_reply_s = 0.0  # the shortest since one exceeded `timeout_s`
         self.upload_start_time_s = time.monotonic()  # of the latest `upload_update`
+        self._upload_progress_time_s = self.upload_start_time_s
+        self._upload_stall_s = 0.0  # before `_upload_progress_time_s`
         self.needs_directive = False  # whether a suspended upload waits for a report's reply
         self._probe_interval_s = MAJORITY_PROBE_DURATION_S / (len(self.urls) // 2 + 1)
 
@@ -249,7 +251,8 @@ class CoordinatorClient:
         the probe fails, another replica gets an attempt too. The first one continues, since an
         overloaded replica may be about to answer it.
         """
-        self.upload_start_time_s = time.monotonic()
+        self.upload_start_time_s = self._upload_progress_time_s = time.monotonic()
+        self._upload_stall_s = 0.0
         outcome: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
         attempts = {url: _Attempt(url) for url in self.urls}
 
@@ -289,15 +292,38 @@ class CoordinatorClient:
                 factor = 1 if self.is_connected else min(max(factor, 1), TIMEOUT_FACTOR_MAX)
                 await asyncio.sleep(min(factor * backoff_s, self._probe_interval_s))
 
+        async def watch_progress() -> None:
+            byte_counts = dict.fromkeys(attempts, 0)
+            while True:
+                await asyncio.sleep(self._base_timeout_s / 4)
+                for url, attempt in attempts.items():
+                    byte_count = attempt.connection.read_progress().transferred_bytes
+                    if byte_count not in (0, byte_counts[url]):
+                        byte_counts[url] = byte_count
+                        self._record_upload_progress()
+
         starter = asyncio.create_task(start_attempts())
+        watcher = asyncio.create_task(watch_progress())
         try:
             return await outcome
         finally:
             starter.cancel()
+            watcher.cancel()
             for attempt in attempts.values():
                 if attempt.task is not None:
                     attempt.task.cancel()
                     attempt.connection.abort()
+
+    def measure_upload_s(self) -> float:
+        """Return the latest `upload_update`'s duration, without its stalls of over a timeout."""
+        self._record_upload_progress()
+        return self._upload_progress_time_s - self.upload_start_time_s - self._upload_stall_s
+
+    def _record_upload_progress(self) -> None:
+        now_s = time.monotonic()
+        if (stall_s := now_s - self._upload_progress_time_s) > self._base_timeout_s:
+            self._upload_stall_s += stall_s
+        self._upload_progress_time_s = now_s
 
     async def put_update(
         self, url: str, upload: Upload, offset: int = 0, connection: UploadConnection | None = None

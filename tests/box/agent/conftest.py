@@ -89,9 +89,9 @@ class AgentDriver(BoxHooks):
             if job is not None and job.key.round == self.fleet.round:
                 return job
 
-    async def send_checkpoint(self, payload, is_final=True, is_step_pending=False):
+    async def send_checkpoint(self, payload, is_step_pending=False):
         job = await self.receive_job()
-        header = CheckpointHeader(job.key, is_final, is_step_pending)
+        header = CheckpointHeader(job.key, is_step_pending)
         self.channel.send_message(Checkpoint(header, payload))
 
 

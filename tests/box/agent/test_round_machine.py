@@ -7,6 +7,7 @@ from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.agent.round_machine import (
     CancelUpload,
     QueryUpload,
+    RecoverUpdate,
     RoundMachine,
     SendUpload,
     StoreUpdate,
@@ -19,7 +20,7 @@ from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.selection import TrainingFocus, VariantSelector
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.scheduling.report_timing import PollPlanner
-from mirabel.wire.boxes import Directive, ModelPointer
+from mirabel.wire.boxes import Directive, ModelPointer, UploadStatus
 from mirabel.wire.client import Upload
 
 BASE = ModelFile(1, 0, "a")
@@ -32,8 +33,8 @@ def create_directive(remaining_s, round_number=5, version=1, frozen=False):
     return Directive(round_number, remaining_s, 10.0, frozen, pointer, TaskGuidance((1.0,), (1.0,)))
 
 
-def create_checkpoint(is_final=True, key=KEY):
-    return Checkpoint(CheckpointHeader(key, is_final, False), UPLOAD.payload)
+def create_checkpoint(key=KEY):
+    return Checkpoint(CheckpointHeader(key, False), UPLOAD.payload)
 
 
 @pytest.fixture
@@ -49,19 +50,28 @@ def start_upload(machine):
     assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
 
 
-def test_early_checkpoint_is_chosen_only_when_the_upload_is_due(machine):
-    assert machine.accept_checkpoint(create_checkpoint(is_final=False), 50.0) == []
-    assert 100 < machine.get_job().stop_time_s < machine.wake_time_s < 110
-    assert machine.handle_timer(machine.wake_time_s) == [StoreUpdate(KEY, b"update")]
+def test_last_step_is_recovered_once_and_only_when_the_upload_is_due(machine):
+    job, due_s = machine.get_job(), machine.wake_time_s
+    assert 100 < job.stop_time_s < due_s < 110
+    assert machine.handle_timer(due_s - 0.1) == []
+    assert machine.handle_timer(due_s) == [RecoverUpdate(job)]
+    assert machine.handle_timer(due_s) == []
+    assert machine.finish_recovery(KEY, create_checkpoint(), due_s) == [StoreUpdate(KEY, b"update")]
     assert machine.get_job().stop_time_s is None
+
+
+def test_checkpoint_of_a_late_trainer_is_uploaded_until_the_round_ends(machine):
+    machine.handle_timer(110.0)
+    assert machine.finish_recovery(KEY, None, 110.0) == [UploadResult(5, "trainer_late")]
+    assert machine.accept_checkpoint(create_checkpoint(), 119.0) == [StoreUpdate(KEY, b"update")]
 
 
 @pytest.mark.parametrize("is_alarmed", [False, True])
 def test_a_checkpoint_from_before_an_alarm_is_not_uploaded(machine, is_alarmed, monkeypatch):
-    machine.accept_checkpoint(Checkpoint(CheckpointHeader(KEY, False, False, is_alarmed), b"1"), 50)
     monkeypatch.setattr(VariantSelector, "get_focus", lambda _: TrainingFocus((20, 0, 0)))
-    expected = StoreUpdate(KEY, b"1") if is_alarmed else UploadResult(5, "trainer_late")
-    assert machine.handle_timer(machine.wake_time_s) == [expected]
+    checkpoint = Checkpoint(CheckpointHeader(KEY, False, is_alarmed), b"1")
+    (effect,) = machine.accept_checkpoint(checkpoint, 115.0)
+    assert type(effect) is (StoreUpdate if is_alarmed else RecoverUpdate)
 
 
 def test_trainer_that_needs_seconds_to_finish_is_stopped_earlier(machine):
@@ -69,13 +79,12 @@ def test_trainer_that_needs_seconds_to_finish_is_stopped_earlier(machine):
     for round_number in range(6, 10):
         key, start_s = RoundKey(round_number, 1), 120.0 * round_number
         machine.accept_directive(create_directive(120.0, round_number), start_s)
-        machine.accept_checkpoint(create_checkpoint(False, key), start_s + 80)
         final_s = machine.get_job().stop_time_s + 6
         final_flags.append(final_s < machine.wake_time_s)
         if final_flags[-1]:
-            machine.accept_checkpoint(create_checkpoint(True, key), final_s)
+            machine.accept_checkpoint(create_checkpoint(key), final_s)
         else:
-            machine.handle_timer(machine.wake_time_s)
+            machine.finish_recovery(key, create_checkpoint(key), machine.wake_time_s)
     assert final_flags == [False, False, True, True]
 
 
@@ -86,7 +95,7 @@ def test_round_takes_one_update_whatever_the_trainer_sends_later(machine):
     assert machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0) == [(5, "uploaded", "digest")]
     assert machine.accept_directive(create_directive(500.0), 110.0) == []
     assert machine.accept_checkpoint(create_checkpoint(), 111.0) == []
-    assert machine.accept_directive(create_directive(120.0, 6), 122.0) == []
+    assert machine.accept_directive(create_directive(120.0, 6), 122.0) == [QueryUpload(UPLOAD)]
 
 
 def test_upload_is_suspended_in_an_outage_and_resumes_if_the_round_is_still_open(machine):
@@ -113,6 +122,7 @@ def test_next_round_cancels_the_upload_and_a_slow_link_moves_the_stop_time(machi
     assert effects == [CancelUpload(UPLOAD), QueryUpload(UPLOAD)]
     machine.finish_upload(UPLOAD, UploadOutcome.TOO_LATE, 14.0)
     assert machine.last_result.code == "unfinished"
+    machine.accept_status(UPLOAD, UploadStatus("absent"))
     assert 240 - machine.get_job().stop_time_s > lead_s + 28
 
 
@@ -129,10 +139,29 @@ def test_box_without_the_base_version_does_not_train_and_says_so_once(machine):
     assert machine.handle_timer(239.5) == []
 
 
-def test_no_round_counts_the_labels_of_a_long_outage_or_a_freeze(machine):
-    assert [machine.get_label_round(time_s) for time_s in (50, 115, 150, 3600)] == [5, 6, 6, 0]
-    machine.accept_directive(create_directive(120.0, frozen=True), 3600.0)
-    assert machine.get_label_round(3601.0) == 0
+def test_slow_upload_leaves_training_time_in_a_short_round(machine):
+    start_upload(machine)
+    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 30.0)
+    machine.accept_directive(create_directive(0.0), 120.0)
+    machine.accept_directive(create_directive(23.0, 6), 121.0)
+    machine.accept_status(UPLOAD, UploadStatus("counted", "digest"))
+    assert machine.get_job().stop_time_s > 126
+
+
+def test_update_of_a_round_that_a_restore_undid_uses_up_no_label(machine):
+    machine.accept_checkpoint(create_checkpoint(), 108.0)
+    machine.finish_store(UPLOAD, end_position=7)
+    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
+    assert machine.accept_directive(create_directive(120.0, 3, version=1000), 500.0) == []
+    assert machine.used_position == 0
+
+
+def test_no_update_replaces_one_that_has_no_verdict(machine):
+    start_upload(machine)
+    machine.accept_directive(create_directive(118.0, 6), 122.0)
+    assert machine.get_job() is None
+    effects = machine.accept_checkpoint(create_checkpoint(RoundKey(6, 1)), 239.0)
+    assert effects == [UploadResult(6, "unreachable")]
 
 
 @pytest.mark.parametrize(

@@ -7,29 +7,17 @@ from unittest.mock import AsyncMock
 import pytest
 
 from mirabel.box.storage.outbox import Outbox
-from mirabel.learning.exchange.updates import inspect_update
-from mirabel.scheduling.meter import IdleAccount
 from mirabel.wire.boxes import ErrorReply
 from mirabel.wire.client import RefusedError
 from tests.support.waiting import wait_until_async
 
 
-async def test_final_checkpoint_is_stored_and_uploaded(box, fleet):
+async def test_checkpoint_is_stored_and_uploaded(box, fleet):
     await box.boot()
-    await box.send_checkpoint(b"early", is_final=False)
     await box.send_checkpoint(b"final")
     await box.wait_for_result(1, "uploaded")
     assert fleet.uploads == [(1, b"final")]
     assert bytes(Outbox(box.data_dir).read_upload().payload) == b"final"
-
-
-@pytest.mark.cluster
-async def test_early_checkpoint_is_uploaded_when_the_trainer_is_starved(box, fleet):
-    await box.boot()
-    await box.send_checkpoint(b"early", is_final=False)
-    fleet.set_remaining_s(1.5)
-    await wait_until_async(lambda: box.receipts)
-    assert fleet.uploads == [(1, b"early")]
 
 
 @pytest.mark.parametrize(
@@ -168,30 +156,6 @@ async def test_restarted_agent_continues_the_report_sequence(box, fleet):
     assert sequences == sorted(set(sequences))
 
 
-@pytest.mark.parametrize(("serving_s", "result"), [(1000.0, "uploaded"), (0.0, "trainer_late")])
-async def test_box_keeps_its_weight_if_serving_starves_the_trainer(box, fleet, serving_s, result):
-    await box.boot()
-    await box.receive_job()
-    box.state.publish_device(serving_s, IdleAccount(0.0, 0.0, 0.0))
-    for task_index in (0, 0, 2):
-        box.state.record_label(bytes(fleet.model.spec.input_bytes), task_index, 1, False, 1, 0)
-    await box.wait_for_requests("/v1/reports", 2)  # the agent reads labels after each directive
-
-    def has_result():
-        fleet.set_remaining_s(0.5)  # the upload stays due, however slow the host is
-        return any(report.upload_result == result for report in fleet.reports)
-
-    await wait_until_async(has_result)
-    await box.wait_for_requests("/v1/reports", 2)
-    summaries = {inspect_update(fleet.model, payload) for _, payload in fleet.uploads}
-    expected = [((2, 0, 1), 0)] if serving_s else []
-    assert [(item.record.example_counts, item.norm) for item in summaries] == expected
-
-    fleet.commit_version()
-    await box.restart_agent()
-    assert (await box.receive_job()).counted_round == (1 if serving_s else 0)
-
-
 async def test_suspended_upload_does_not_wait_for_a_routine_report(box, fleet, monkeypatch, caplog):
     caplog.set_level("INFO")
     monkeypatch.setattr("mirabel.box.agent.round_machine.get_backlog_limit_s", lambda _: 60.0)
@@ -211,3 +175,18 @@ async def test_suspended_upload_does_not_wait_for_a_routine_report(box, fleet, m
     fleet.set_mode(healthy_mode)
     fleet.accepts_uploads = True
     await wait_until_async(lambda: box.receipts)
+
+
+async def test_outage_during_an_upload_is_not_taken_for_a_slow_link(box, fleet, monkeypatch):
+    durations_s = []
+    monkeypatch.setattr(
+        "mirabel.box.agent.round_machine.UploadPlanner.record_upload",
+        lambda _, __, duration_s, completed: durations_s.append(duration_s),
+    )
+    await box.boot()
+    await box.receive_job()
+    for replica in fleet.replicas:
+        replica.upload_delay_s = 2.0  # no byte moves
+    await box.send_checkpoint(b"update")
+    await box.wait_for_result(1, "uploaded")
+    assert durations_s[0] < 1.5

@@ -136,7 +136,7 @@ def test_repeat_after_a_timeout_is_accepted_once(tmp_path, disk):
         assert server.send_request(encode_label("a")).status == 504
         wait_until(lambda: read_logged_labels(tmp_path))
         server.shared_state.record_label_flush(0.0)
-        ((_, end, _),) = server.shared_state.list_label_flushes()
+        ((_, end),) = server.shared_state.list_label_flushes()
         assert list(LabelLogReader(tmp_path).read_records(end)) == []
         answer_frames(server, *"bcdefgh")  # these evict its frame
         disk.state["is_hung"] = False

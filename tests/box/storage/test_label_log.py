@@ -41,7 +41,7 @@ def test_reader_yields_each_record_once_across_writer_restarts(tmp_path, example
     np.testing.assert_array_equal(records[0].examples.inputs, examples.inputs)
 
 
-def test_record_of_the_first_release_is_read_and_counts_in_no_round(tmp_path):
+def test_record_of_the_first_release_is_read(tmp_path):
     body = safetensors.numpy.save(
         {
             "inputs": np.ones((2, 6, 8), np.uint8),
@@ -55,8 +55,8 @@ def test_record_of_the_first_release_is_read_and_counts_in_no_round(tmp_path):
     (tmp_path / "labels").mkdir()
     content = struct.pack("<II", len(body), zlib.crc32(body)) + body
     (tmp_path / "labels" / "000000000001").write_bytes(content)
-    ((wall_time_s, examples, round_number, _),) = LabelLogReader(tmp_path).read_records()
-    assert (wall_time_s, round_number) == (5.0, 0)
+    ((wall_time_s, examples, _),) = LabelLogReader(tmp_path).read_records()
+    assert wall_time_s == 5.0
     assert (examples.is_wrong.tolist(), examples.variants.tolist()) == ([False, True], [0, 0])
 
 

@@ -23,7 +23,6 @@ from mirabel.box.agent.uploader import Uploader
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import UNASSIGNED_ROUND
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.learning.model.model import Model
@@ -58,7 +57,9 @@ class Agent:
         self._tasks = tasks
         self._settings_checksums = compute_settings_checksums(config.fleet)
         self._installer = ModelInstaller(context, self._finish_fetch)
-        self._uploader = Uploader(context, self._installer.planner, tasks, self._flush_state)
+        self._uploader = Uploader(
+            context, self._installer.planner, channel, tasks, self._flush_state
+        )
         self._machine = self._uploader.machine
         self._reporter = Reporter(
             context, self._create_report, self._accept_directive, lambda: self._machine.is_urgent
@@ -68,8 +69,6 @@ class Agent:
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
         self._flush_time_s = 0.0
-        self._has_directive = False
-        context.shared_state.label_round[0] = UNASSIGNED_ROUND
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
 
@@ -113,16 +112,12 @@ class Agent:
         """
         self._flush_time_s = now_s = time.monotonic()
         state = self._context.shared_state
-        label_round = self._machine.get_label_round(now_s)
-        state.label_round[0] = label_round if self._has_directive else UNASSIGNED_ROUND
         self._observed_label_count = sum(state.labelled)
         state.record_label_flush(now_s)
-        round_labels = self._uploader.get_round_labels(state.label_round[0], now_s)
         while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
-            round_labels.add_labels(examples)
             self._selector.observe_labels(examples, now_s)
         self._review_choice(now_s)
-        self._channel.send_job(self._uploader.get_job())
+        self._channel.send_job(self._machine.get_job())
         self._count_traffic()
 
     def _observe_frames(self) -> None:
@@ -159,19 +154,14 @@ class Agent:
             hang_age_s=state.get_hang_age_s(),
         )
 
-    def _accept_directive(self, directive: Directive, request_time_s: float) -> bool:
+    def _accept_directive(self, directive: Directive) -> bool:
         machine = self._machine
         if machine.is_stale(directive):
             self._installer.offer_newer_pointer(directive.model)
             return False
         if directive.round != machine.key.round:
             self._log_round_traffic(machine.key.round)
-        now_s = time.monotonic()
-        self._uploader.perform_effects(machine.accept_directive(directive, now_s))
-        if not self._has_directive:
-            self._has_directive = True
-            assignment = self._uploader.create_label_assignment(directive, request_time_s, now_s)
-            self._context.shared_state.assign_label_rounds(assignment)
+        self._uploader.accept_directive(directive)
         self._installer.review_plan()
         self._flush_state()
         return True
@@ -196,7 +186,6 @@ class Agent:
             self._uploader.perform_effects(
                 self._machine.accept_checkpoint(checkpoint, time.monotonic())
             )
-            # The checkpoint's size may have moved the stop time.
             self._flush_state()
 
     def _count_traffic(self) -> None:

@@ -37,10 +37,10 @@ class Reporter:
         self,
         context: AgentContext,
         create_report: Callable[[DemandReport], Report],
-        on_directive: Callable[[Directive, float], bool],
+        on_directive: Callable[[Directive], bool],
         is_urgent: Callable[[], bool],
     ) -> None:
-        """`on_directive` also gets the request's start time. It returns false for a stale one."""
+        """`on_directive` returns false for a stale directive."""
         self._context = context
         self._create_report = create_report
         self._on_directive = on_directive
@@ -85,7 +85,6 @@ class Reporter:
         report = self._live_counts.attach_counts(self._create_report(self._demand))
         report = self._witnesses.attach_witness(report)
         self._reported_round = report.upload_round
-        request_time_s = time.monotonic()
         try:
             directive = await client.send_report(report)
         except UnavailableError as error:
@@ -101,7 +100,7 @@ class Reporter:
                 client.credential = read_credential(self._context.config.credential_file)
             return
         self._failures.record_success()
-        is_current = self._on_directive(directive, request_time_s)
+        is_current = self._on_directive(directive)
         remaining_s = math.inf if directive.frozen else directive.remaining_s
         if not is_current or remaining_s < -self._overdue_s:
             # The replica may be cut off from the others.

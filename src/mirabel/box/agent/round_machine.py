@@ -10,6 +10,10 @@ which the caller performs in order. The caller also calls `handle_timer` at `wak
 
 A directive for a later round starts again at TRAINING. An update is durable before its first byte
 is sent, so every retry, on any replica and after any restart, carries the same bytes.
+
+A label is used up only by a counted update. `_record_counted` is that event, and nothing else moves
+`used_position`. The next round's training waits for the verdict on the stored update, so no label
+is in two counted updates.
 """
 
 import math
@@ -33,6 +37,14 @@ from mirabel.wire.client import Upload
 RECEIPT_TIMEOUT_S = 2.0
 # A round that is shorter than this fraction of the period is an early commit.
 EARLY_ROUND_FRACTION = 0.75
+# If a directive makes the upload due at once, the trainer still gets this long for its checkpoint.
+CHECKPOINT_TIMEOUT_S = 0.3
+
+
+class RecoverUpdate(NamedTuple):
+    """Encode the late trainer's last finished step. Answer with `finish_recovery`."""
+
+    job: TrainingJob
 
 
 class StoreUpdate(NamedTuple):
@@ -40,6 +52,7 @@ class StoreUpdate(NamedTuple):
 
     key: RoundKey
     payload: Bytes
+    end_position: int = 0  # it counts the labels after `used_position`, up to this one
 
 
 class SendUpload(NamedTuple):
@@ -56,7 +69,10 @@ class CancelUpload(NamedTuple):
 
 
 class QueryUpload(NamedTuple):
-    """Ask whether a closed round counted the update. Answer with `accept_status`, if possible."""
+    """Ask whether a closed round counted the update. Retry until `is_verdict` is true.
+
+    Answer with `accept_status`.
+    """
 
     upload: Upload
 
@@ -69,7 +85,7 @@ class UploadResult(NamedTuple):
     digest: str | None = None
 
 
-Effect = StoreUpdate | SendUpload | CancelUpload | QueryUpload | UploadResult
+Effect = RecoverUpdate | StoreUpdate | SendUpload | CancelUpload | QueryUpload | UploadResult
 
 
 class UploadOutcome(Enum):
@@ -89,6 +105,17 @@ class _Phase(Enum):
     FINISHED = auto()
 
 
+class _Recovery(Enum):
+    UNTRIED = auto()
+    RUNNING = auto()
+    ENDED = auto()
+
+
+def is_verdict(status: UploadStatus) -> bool:
+    """A replica that lags has no verdict yet. One that has pruned the manifest gives a reason."""
+    return status.state in ("counted", "rejected", "absent") or status.reason is not None
+
+
 class RoundMachine:
     def __init__(
         self,
@@ -97,22 +124,32 @@ class RoundMachine:
         stored: Upload | None,
         was_refused: bool = False,
         agent_start_time_s: float = -math.inf,
+        *,
+        used_position: int = 0,
+        stored_end_position: int = 0,
+        update_bytes: int = 0,
     ) -> None:
-        """`stored` is the update on disk, which an earlier agent may or may not have sent."""
+        """`stored` is the update on disk, which an earlier agent may or may not have sent.
+
+        `update_bytes` is the expected size of an update.
+        """
         self._round_period_s = round_period_s
         self._agent_start_time_s = agent_start_time_s
         self._models = models
         self._planner = UploadPlanner(round_period_s)
-        self._pending_upload = stored  # until the box knows whether it was accepted
+        self.used_position = used_position
+        self._pending_upload = stored  # until its round's verdict, which the next round waits for
+        self._pending_end_position = stored_end_position
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
-        self._confirmed_upload: Upload | None = None  # of this round; the replicas may lose it
-        self._has_resent = False
+        self._has_receipt = self._has_resent = False  # the replicas may lose an update
         self._directive: Directive | None = None
         self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
         self._is_shortened = False  # whether this round's end has moved forward
         self._checkpoint: Checkpoint | None = None
-        self._update_bytes = 0  # the size of the latest checkpoint
+        self._recovery_time_min_s = -math.inf
+        self._recovery = _Recovery.UNTRIED
+        self._expected_update_bytes = self._update_bytes = update_bytes
         self.key = RoundKey(0, 0) if stored is None else _get_key(stored)
         self.last_result = UploadResult(0, None)
         self.wake_time_s = math.inf
@@ -149,26 +186,31 @@ class RoundMachine:
         self._start_time_s = max(self._start_time_s, min(end_time_s - self._round_period_s, now_s))
         if key == self.key and self._directive is not None:
             self._is_shortened |= end_time_s < self._end_time_s - GRACE_MAX_S
+        if key != self.key or end_time_s < self._end_time_s - CHECKPOINT_TIMEOUT_S:
+            self._recovery_time_min_s = now_s + min(CHECKPOINT_TIMEOUT_S, directive.remaining_s / 2)
         effects = [] if key == self.key else self._start_round(key)
         self._directive, self._heard_time_s, self._end_time_s = directive, now_s, end_time_s
-        if directive.lacks_update and self._confirmed_upload is not None and not self._has_resent:
-            self._pending_upload, self._phase = self._confirmed_upload, _Phase.SUSPENDED
-            self._has_resent = True
+        if directive.lacks_update and self._has_receipt and not self._has_resent:
+            self._phase, self._has_resent = _Phase.SUSPENDED, True
         return effects + self.handle_timer(now_s)
 
     def accept_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> list[Effect]:
-        if checkpoint.header.key == self.key and self._phase is _Phase.TRAINING:
-            self._checkpoint = checkpoint
-            if checkpoint.header.is_final:
-                self._record_checkpoint_delay(now_s, completed=True)
-            if checkpoint.payload is not None:
-                self._update_bytes = len(checkpoint.payload)
+        self._keep_checkpoint(checkpoint, now_s, completed=True)
         return self.handle_timer(now_s)
 
-    def finish_store(self, upload: Upload) -> list[Effect]:
+    def finish_recovery(
+        self, key: RoundKey, checkpoint: Checkpoint | None, now_s: float
+    ) -> list[Effect]:
+        if key == self.key:
+            self._recovery = _Recovery.ENDED
+        if checkpoint is not None:
+            self._keep_checkpoint(checkpoint, now_s, completed=False)
+        return self.handle_timer(now_s)
+
+    def finish_store(self, upload: Upload, end_position: int = 0) -> list[Effect]:
         if _get_key(upload) != self.key:
             return []
-        self._pending_upload = upload
+        self._pending_upload, self._pending_end_position = upload, end_position
         return self._start_sending(upload)
 
     def fail_store(self, key: RoundKey, code: str) -> list[Effect]:
@@ -185,12 +227,18 @@ class RoundMachine:
             self._planner.record_upload(len(upload.payload), duration_s, completed=has_receipt)
         if _get_key(upload) == self.key and self._phase is _Phase.SENDING:
             self._phase, self.wake_time_s = _Phase.FINISHED, math.inf
-            if has_receipt:
-                self._pending_upload, self._confirmed_upload = None, upload
+            self._has_receipt |= has_receipt
         return self._record_result(upload.round, outcome.value, upload.digest)
 
     def accept_status(self, upload: Upload, status: UploadStatus) -> list[Effect]:
-        if status.state == "counted" and status.digest == upload.digest:
+        """`status` must be a verdict."""
+        is_counted = status.state == "counted" and status.digest == upload.digest
+        if upload is self._pending_upload:
+            self._pending_upload = None
+            # Without the manifest, only this assumption keeps a label from counting twice.
+            if is_counted or status.state == "unknown":
+                self._record_counted()
+        if is_counted:
             return self._record_result(upload.round, UploadOutcome.RECEIPT.value, upload.digest)
         if self.last_result.round == upload.round:
             return []
@@ -219,6 +267,8 @@ class RoundMachine:
         directive, base = self._directive, self._models.installed
         if directive is None or base is None or not self._has_base() or self._models.is_on_canary:
             return None
+        if self._is_awaiting_verdict():
+            return None
         selector, files = self._models.selector, self._models.get_trial_files()
         return TrainingJob(
             self.key,
@@ -228,68 +278,75 @@ class RoundMachine:
             files,
             directive.guidance,
             self._get_stop_time_s(),
+            self.used_position,
         )
 
-    def get_label_round(self, now_s: float) -> int:
-        """Return the round whose update counts a label that arrives now, or 0 if none does.
+    def _record_counted(self) -> None:
+        self.used_position = max(self.used_position, self._pending_end_position)
 
-        No round counts the labels of a long outage or freeze, which would outweigh other boxes'.
-        """
-        is_out_of_date = now_s > self._end_time_s + self._round_period_s / 2
-        if self._directive is None or self._directive.frozen or is_out_of_date:
-            return 0
-        stop_time_s = self._get_stop_time_s()
-        return self.key.round + (stop_time_s is None or now_s >= stop_time_s)
-
-    def get_next_update_round(self) -> int:
-        """Return the first round whose update has not been chosen."""
-        return self.key.round + (self._phase is not _Phase.TRAINING)
+    def _is_awaiting_verdict(self) -> bool:
+        return self._pending_upload is not None and _get_key(self._pending_upload) != self.key
 
     def _start_round(self, key: RoundKey) -> list[Effect]:
         effects: list[Effect] = []
         if (upload := self._pending_upload) is not None:
             if self._phase is _Phase.SENDING:
                 effects.append(CancelUpload(upload))
-            effects.append(QueryUpload(upload))
+            if upload.round >= key.round:  # a restore has undone its round
+                self._pending_upload = None
+            elif not self._is_awaiting_verdict():
+                effects.append(QueryUpload(upload))
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
-        self._pending_upload = self._confirmed_upload = self._checkpoint = None
-        self._has_resent = False
+        self._checkpoint, self._recovery = None, _Recovery.UNTRIED
+        self._has_receipt = self._has_resent = False
         return effects
 
-    def _choose_update(self, directive: Directive, now_s: float) -> list[Effect]:
-        """Take the final checkpoint, or the newest earlier one if the trainer is late."""
-        start_time_s = self._end_time_s - self._plan_upload(directive).start_lead_s
-        checkpoint, is_due = self._checkpoint, now_s >= start_time_s
-        # An update from before the alarm would count in the model that the box should leave.
-        is_alarmed = self._models.selector.get_focus().is_alarmed
-        if checkpoint is not None and (checkpoint.header.is_alarmed or not is_alarmed):
-            header, payload = checkpoint
-            # It would cost bytes, and the gate would delay the commit that other boxes wait for.
-            is_early = (
-                self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
-            )
-            if payload is not None and (header.is_final or is_due):
-                if is_early and not self._models.selector.has_drift:
-                    if header.is_final:
-                        self._phase, self._checkpoint = _Phase.FINISHED, None
-                    return self._record_result(self.key.round, "early_round")
-                if not header.is_final:
-                    self._record_checkpoint_delay(now_s, completed=False)
-                self._phase, self._checkpoint = _Phase.STORING, None
-                return [StoreUpdate(self.key, payload)]
-            if header.is_final:
-                self._phase, self._checkpoint = _Phase.FINISHED, None
-                code = "no_compute" if header.is_step_pending else "nothing_new"
-                return self._record_result(self.key.round, code)
-        if not is_due:
-            self.wake_time_s = start_time_s
-            return []
-        code = "trainer_late" if self._has_base() else "model_not_downloaded"
-        return self._record_result(self.key.round, "canary" if self._models.is_on_canary else code)
-
-    def _record_checkpoint_delay(self, now_s: float, *, completed: bool) -> None:
+    def _keep_checkpoint(self, checkpoint: Checkpoint, now_s: float, *, completed: bool) -> None:
+        if checkpoint.header.key != self.key or self._phase is not _Phase.TRAINING:
+            return
+        self._checkpoint = checkpoint
         if (stop_time_s := self._get_stop_time_s()) is not None:
             self._planner.record_checkpoint(now_s - stop_time_s, completed=completed)
+        if checkpoint.payload is not None:
+            self._update_bytes = max(len(checkpoint.payload), self._expected_update_bytes)
+
+    def _choose_update(self, directive: Directive, now_s: float) -> list[Effect]:
+        """Take the trainer's checkpoint, or its last finished step once the upload is due."""
+        checkpoint, selector = self._checkpoint, self._models.selector
+        # An update from before the alarm would count in the model that the box should leave.
+        is_usable = checkpoint and (
+            checkpoint.header.is_alarmed or not selector.get_focus().is_alarmed
+        )
+        if checkpoint and is_usable and not self._is_awaiting_verdict():
+            return self._take_checkpoint(checkpoint)
+        start_time_s = self._end_time_s - self._plan_upload(directive).start_lead_s
+        if now_s < (due_time_s := max(start_time_s, self._recovery_time_min_s)):
+            self.wake_time_s, self._recovery = due_time_s, _Recovery.UNTRIED
+            return []
+        if self._models.is_on_canary:
+            return self._record_result(self.key.round, "canary")
+        if (job := self.get_job()) is None:
+            code = "unreachable" if self._has_base() else "model_not_downloaded"
+            return self._record_result(self.key.round, code)
+        if self._recovery is _Recovery.ENDED:
+            return self._record_result(self.key.round, "trainer_late")
+        is_running, self._recovery = self._recovery is _Recovery.RUNNING, _Recovery.RUNNING
+        return [] if is_running else [RecoverUpdate(job)]
+
+    def _take_checkpoint(self, checkpoint: Checkpoint) -> list[Effect]:
+        header, payload = checkpoint
+        self._phase, self._checkpoint = _Phase.FINISHED, None
+        if payload is None:
+            code = "no_compute" if header.is_step_pending else "nothing_new"
+            return self._record_result(self.key.round, code)
+        is_early = (
+            self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
+        )
+        # It would cost bytes, and the gate would delay the commit that other boxes wait for.
+        if is_early and not self._models.selector.has_drift:
+            return self._record_result(self.key.round, "early_round")
+        self._phase = _Phase.STORING
+        return [StoreUpdate(self.key, payload, header.end_position)]
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
         self._phase, self.wake_time_s = _Phase.SENDING, self._get_upload_deadline_s()
@@ -321,8 +378,9 @@ class RoundMachine:
         return self._end_time_s - self._plan_upload(directive).stop_lead_s
 
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
+        duration_s = max(self._end_time_s - self._start_time_s, 0.0)
         return self._planner.plan_upload(
-            directive.upload_lead_s, self._update_bytes, self.is_urgent
+            directive.upload_lead_s, self._update_bytes, self.is_urgent, duration_s
         )
 
 

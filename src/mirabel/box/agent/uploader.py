@@ -7,27 +7,34 @@ import math
 import time
 from collections.abc import Callable
 
-import msgspec
-
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.model_planner import ModelPlanner
+from mirabel.box.agent.recovery import SERVING_FRACTION_MIN, recover_update
 from mirabel.box.agent.round_machine import (
     CancelUpload,
     Effect,
     QueryUpload,
+    RecoverUpdate,
     RoundMachine,
     SendUpload,
     StoreUpdate,
     UploadOutcome,
     UploadResult,
+    is_verdict,
 )
-from mirabel.box.agent.zero_update import RoundLabels
-from mirabel.box.storage.outbox import Outbox
-from mirabel.box.training.label_assignment import LabelAssignment
-from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey, TrainingJob
+from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.outbox import LabelRange, Outbox
+from mirabel.box.training.channel import TrainerChannel
+from mirabel.box.training.label_positions import pack_position, unpack_position
+from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
+from mirabel.common.allocator import release_free_memory
+from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes, compute_digest
+from mirabel.learning.exchange.updates import estimate_update_bytes
 from mirabel.learning.model.model import InvalidModelError
+from mirabel.learning.policy.policies import get_policy
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Directive
 from mirabel.wire.client import RefusedError, UnavailableError, Upload
 
@@ -35,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 # Packet headers and one partly repeated transfer.
 OVERHEAD_FACTOR = 1.1
+STATUS_BYTES = 700  # of a request for a verdict, and its reply
 
 
 class Uploader:
@@ -42,70 +50,50 @@ class Uploader:
         self,
         context: AgentContext,
         models: ModelPlanner,
+        channel: TrainerChannel,
         tasks: asyncio.TaskGroup,
-        on_timer: Callable[[], None],
+        on_job_change: Callable[[], None],
     ) -> None:
+        self._channel = channel
         self._context = context
         self._tasks = tasks
-        self._on_timer = on_timer
-        self._start_time_s = time.monotonic()
+        self._on_job_change = on_job_change
         self._outbox = Outbox(context.config.data_dir)
         self._timer: asyncio.TimerHandle | None = None
         self._send_task: asyncio.Task[None] | None = None
-        period_s = context.config.fleet.round_period_s
+        self._round_start = (time.monotonic(), context.shared_state.get_serving_s())
         stored = self._outbox.read_upload()
         was_refused = stored is not None and self._outbox.was_refused(stored)
-        self.machine = RoundMachine(period_s, models, stored, was_refused, self._start_time_s)
-        if flushes := context.shared_state.list_label_flushes():
-            self._outbox.initialize_label_log_end(flushes[-1].end)
-        self._labels_by_round: dict[int, RoundLabels] = {}
-
-    def get_job(self) -> TrainingJob | None:
-        job = self.machine.get_job()
-        counted_round = self._context.shared_state.counted_round[0]
-        return job and msgspec.structs.replace(
-            job, counted_round=counted_round, agent_start_time_s=self._start_time_s
+        labels = self._outbox.load_label_range(self._get_log_end())
+        fleet, model = context.config.fleet, context.model
+        codec = get_policy(fleet.policy, fleet.policy_overrides).codec
+        self.machine = RoundMachine(
+            fleet.round_period_s,
+            models,
+            stored,
+            was_refused,
+            time.monotonic(),
+            used_position=pack_position(labels.start),
+            stored_end_position=pack_position(labels.end),
+            update_bytes=int(
+                estimate_update_bytes(model, codec.get_update_bits(model.trains_scales))
+            ),
         )
 
-    def create_label_assignment(
-        self, directive: Directive, request_time_s: float, now_s: float
-    ) -> LabelAssignment:
-        """Call this after `machine` has accepted `directive` as its first."""
-        # A label counts in the round of its arrival, or in the next.
-        age_max_s = 2 * self._context.config.fleet.round_period_s - max(directive.remaining_s, 0)
-        # The replica measured the ages between `request_time_s` and `now_s`.
-        intervals_s = [
-            (request_time_s - start_s, now_s - end_s) for start_s, end_s in directive.freeze_ages_s
-        ]
-        # No round ends during a freeze, so frozen time does not count against `age_max_s`.
-        for start_age_s, end_age_s in reversed(directive.freeze_ages_s):
-            if end_age_s <= age_max_s:
-                age_max_s += max(start_age_s - end_age_s, 0.0)
-        round_number = self.machine.get_label_round(now_s)
-        # A replica of an earlier release does not list the current freeze.
-        if directive.frozen and intervals_s and directive.freeze_ages_s[-1][1] == 0:
-            round_number = self.machine.get_next_update_round()
-            intervals_s[-1] = (intervals_s[-1][0], math.inf)
-        return LabelAssignment(
-            round_number, now_s - age_max_s, tuple(intervals_s), self._outbox.label_log_end
-        )
-
-    def get_round_labels(self, round_number: int, now_s: float) -> RoundLabels:
-        """`round_number` is from `get_label_round`. The labels of closed rounds are dropped."""
-        self._labels_by_round = {
-            number: labels
-            for number, labels in self._labels_by_round.items()
-            if number >= max(self.machine.key.round, 1)
-        }
-        serving_s = self._context.shared_state.get_serving_s()
-        return self._labels_by_round.setdefault(round_number, RoundLabels(now_s, serving_s))
+    def accept_directive(self, directive: Directive) -> None:
+        now_s = time.monotonic()
+        if directive.round != self.machine.key.round:
+            self._round_start = (now_s, self._context.shared_state.get_serving_s())
+        self.perform_effects(self.machine.accept_directive(directive, now_s))
 
     def perform_effects(self, effects: list[Effect]) -> None:
         """Call this with the result of every event that `machine` is given."""
         for effect in effects:
             match effect:
-                case StoreUpdate(key, payload):
-                    self._tasks.create_task(self._store_update(key, payload))
+                case RecoverUpdate(job):
+                    self._tasks.create_task(self._recover_update(job))
+                case StoreUpdate(key, payload, end_position):
+                    self._tasks.create_task(self._store_update(key, payload, end_position))
                 case SendUpload(upload, expected_s):
                     self._send_task = self._tasks.create_task(self._send_upload(upload, expected_s))
                 case CancelUpload(upload):
@@ -115,8 +103,6 @@ class Uploader:
                 case UploadResult(round_number, code, digest):
                     details = {"round": round_number, "result": code, "digest": digest}
                     logger.info("upload_result", extra=details)
-                    if code == "trainer_late":
-                        self._tasks.create_task(self._offer_zero_update(round_number))
         self.cancel_timer()
         if math.isfinite(delay_s := self.machine.wake_time_s - time.monotonic()):
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
@@ -127,37 +113,42 @@ class Uploader:
 
     def _handle_timer(self) -> None:
         self.perform_effects(self.machine.handle_timer(time.monotonic()))
-        self._on_timer()
+        self._on_job_change()
 
-    async def _offer_zero_update(self, round_number: int) -> None:
-        context, job = self._context, self.machine.get_job()
-        labels = self._labels_by_round.get(round_number)
-        if job is None or labels is None or job.key.round != round_number:
-            return
-        if not labels.is_starved(time.monotonic(), context.shared_state.get_serving_s()):
-            return
+    def _get_log_end(self) -> LogPosition:
+        flushes = self._context.shared_state.list_label_flushes()
+        return flushes[-1].end if flushes else LogPosition(0, 0)
+
+    async def _recover_update(self, job: TrainingJob) -> None:
+        context, log_end = self._context, self._get_log_end()
+        start_time_s, start_serving_s = self._round_start
+        serving_s = context.shared_state.get_serving_s() - start_serving_s
+        is_starved = serving_s > SERVING_FRACTION_MIN * (time.monotonic() - start_time_s)
+
+        def encode_last_step() -> Checkpoint | None:
+            snapshot = self._channel.read_snapshot()
+            return recover_update(context.config, context.model, job, snapshot, log_end, is_starved)
+
         try:
-            payload = await context.disk.run(
-                labels.build_zero_update, context.config, context.model, job
-            )
+            checkpoint = await context.disk.run(encode_last_step)
         except (OSError, InvalidModelError) as error:
             logger.error("model_file_unreadable", extra={"error": str(error)})
-            return
-        if payload is not None:
-            header = CheckpointHeader(job.key, is_final=True, is_step_pending=True)
-            effects = self.machine.accept_checkpoint(Checkpoint(header, payload), time.monotonic())
-            if any(isinstance(effect, StoreUpdate) for effect in effects):
-                context.shared_state.counted_round[0] = round_number
-            self.perform_effects(effects)
+            checkpoint = None
+        if checkpoint is not None:
+            logger.info("update_recovered", extra={"round": job.key.round})
+            checkpoint = context.hooks.alter_checkpoint(checkpoint)
+            release_free_memory()
+        self.perform_effects(self.machine.finish_recovery(job.key, checkpoint, time.monotonic()))
+        self._on_job_change()
 
-    async def _store_update(self, key: RoundKey, payload: Bytes) -> None:
+    async def _store_update(self, key: RoundKey, payload: Bytes, end_position: int) -> None:
         context = self._context
-        flushes = context.shared_state.list_label_flushes()
+        labels = LabelRange(*map(unpack_position, (self.machine.used_position, end_position)))
 
         def write_upload() -> Upload:
             digest = compute_digest(payload)
             upload = Upload(key.round, context.config.id, key.base_version, digest, payload)
-            self._outbox.write_upload(upload, flushes[-1].end if flushes else None)
+            self._outbox.write_upload(upload, labels)
             return upload
 
         if not context.budget.allows_transfer(Priority.UPLOAD, int(OVERHEAD_FACTOR * len(payload))):
@@ -169,7 +160,7 @@ class Uploader:
             logger.error("update_write_failed", extra={"error": str(error)})
             self.perform_effects(self.machine.fail_store(key, "disk_error"))
         else:
-            self.perform_effects(self.machine.finish_store(upload))
+            self.perform_effects(self.machine.finish_store(upload, end_position))
 
     async def _send_upload(self, upload: Upload, expected_s: float) -> None:
         try:
@@ -200,12 +191,21 @@ class Uploader:
 
     def _finish_upload(self, upload: Upload, outcome: UploadOutcome) -> None:
         self._send_task = None
-        duration_s = time.monotonic() - self._context.client.upload_start_time_s
+        duration_s = self._context.client.measure_upload_s()
         details = {"round": upload.round, "bytes": len(upload.payload), "duration_s": duration_s}
         logger.info("upload_ended", extra=details)
         self.perform_effects(self.machine.finish_upload(upload, outcome, duration_s))
 
     async def _query_upload(self, upload: Upload) -> None:
-        with contextlib.suppress(UnavailableError, RefusedError):
-            status = await self._context.client.read_upload_status(upload)
-            self.perform_effects(self.machine.accept_status(upload, status))
+        interval_s = get_report_interval_s(self._context.config.fleet.round_period_s)
+        for backoff_s in generate_backoffs(interval_s / 100, interval_s):
+            with contextlib.suppress(UnavailableError, RefusedError):
+                if self._context.budget.allows_transfer(Priority.REPORT, STATUS_BYTES):
+                    status = await self._context.client.read_upload_status(upload)
+                    if is_verdict(status):
+                        break
+            await asyncio.sleep(backoff_s)
+        details = {"round": upload.round, "state": status.state, "reason": status.reason}
+        logger.info("upload_verdict", extra=details)
+        self.perform_effects(self.machine.accept_status(upload, status))
+        self._on_job_change()

@@ -161,9 +161,8 @@ class LabelQueue:
         state: WriteState = "stored"
         if new_writes:
             examples = self._build_examples(new_writes)
-            round_number = self._shared_state.label_round[0]
             try:
-                self._log.append_record(LabelRecord(time.time(), examples, round_number, new_keys))
+                self._log.append_record(LabelRecord(time.time(), examples, new_keys))
             except OSError as error:
                 self._failures.record_failure(error)
                 state = "uncertain" if self._log.has_unconfirmed_record else "failed"

@@ -25,8 +25,6 @@ FORMAT_VERSION = 3
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
-# The `round` of a label that arrives while the agent has no directive. It adds no weight as such.
-UNASSIGNED_ROUND = -1
 
 _MERGED_BYTES_MAX = 4 << 20
 _MERGED_SPAN_MAX_S = 2.5
@@ -38,7 +36,6 @@ _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 class LabelRecord(NamedTuple):
     wall_time_s: float
     examples: Examples
-    round: int = 0  # the round whose update counts these labels, 0 for none, or `UNASSIGNED_ROUND`
     keys: Sequence[int] = ()  # for each label, a hash of its id, task and inputs
 
 
@@ -172,14 +169,14 @@ class LabelLogWriter:
 class LabelLogReader:
     """Yields each record once, starting with the oldest. It skips what was evicted or corrupted."""
 
-    def __init__(self, data_dir: Path) -> None:
+    def __init__(self, data_dir: Path, segment_number_min: int = 0) -> None:
         self._directory = _get_directory(data_dir)
-        self._segment_name = ""
+        self._segment_name = f"{segment_number_min:012d}"
         self._offset = 0
 
     @property
     def position(self) -> LogPosition:
-        return LogPosition(int(self._segment_name or 0), self._offset)
+        return LogPosition(int(self._segment_name), self._offset)
 
     def read_records(self, end: LogPosition = LOG_POSITION_MAX) -> Iterator[LabelRecord]:
         # The listing precedes the reads, so a segment that has a successor is read to its end.
@@ -227,14 +224,13 @@ class LabelLogReader:
 
 
 def merge_records(records: Iterable[LabelRecord]) -> Iterator[LabelRecord]:
-    """Join neighbours of one round, without their keys. Training has a fixed cost per record."""
+    """Join neighbours, without their keys. Training has a fixed cost per record."""
     group: list[LabelRecord] = []
     byte_count = 0
     for record in records:
         byte_count += record.examples.inputs.nbytes
         if group and (
-            record.round != group[0].round
-            or abs(record.wall_time_s - group[0].wall_time_s) > _MERGED_SPAN_MAX_S
+            abs(record.wall_time_s - group[0].wall_time_s) > _MERGED_SPAN_MAX_S
             or byte_count > _MERGED_BYTES_MAX
         ):
             yield _join_records(group)
@@ -249,7 +245,7 @@ def _join_records(records: Sequence[LabelRecord]) -> LabelRecord:
         np.concatenate([getattr(record.examples, field.name) for record in records])
         for field in dataclasses.fields(Examples)
     )
-    return LabelRecord(records[-1].wall_time_s, Examples(*columns), records[-1].round)
+    return LabelRecord(records[-1].wall_time_s, Examples(*columns))
 
 
 def _encode_record(record: LabelRecord) -> bytes:
@@ -258,7 +254,7 @@ def _encode_record(record: LabelRecord) -> bytes:
         for field in dataclasses.fields(Examples)
     }
     arrays["keys"] = np.array(record.keys, np.uint64)
-    scalars = {"format": FORMAT_VERSION, "wall_time_s": record.wall_time_s, "round": record.round}
+    scalars = {"format": FORMAT_VERSION, "wall_time_s": record.wall_time_s}
     return safetensors.numpy.save(arrays | {key: np.array([scalars[key]]) for key in scalars})
 
 
@@ -271,6 +267,7 @@ def _decode_record(body: bytes) -> LabelRecord | None:
     if format_version == 1:
         arrays["is_wrong"] = arrays.pop("probabilities").argmax(axis=1) != arrays["labels"]
         arrays["variants"] = np.zeros(len(arrays["labels"]), np.int8)
-    wall_time_s, round_number = arrays.pop("wall_time_s")[0], arrays.pop("round", [0])[0]
+    arrays.pop("round", None)  # stored up to 0.4.0
+    wall_time_s = arrays.pop("wall_time_s")[0]
     keys = arrays.pop("keys", np.empty(0, np.uint64)).tolist()
-    return LabelRecord(float(wall_time_s), Examples(**arrays), int(round_number), keys)
+    return LabelRecord(float(wall_time_s), Examples(**arrays), keys)

@@ -3,15 +3,22 @@
 import contextlib
 import logging
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
-from mirabel.box.storage.label_log import LOG_POSITION_MAX, LogPosition
+from mirabel.box.storage.label_log import LogPosition
 from mirabel.common.files import compute_digest, remove_obsolete_file, write_atomically
 from mirabel.wire.client import Upload
 
 logger = logging.getLogger(__name__)
+
+
+class LabelRange(NamedTuple):
+    """An update counts the labels after `start`, up to `end`. Earlier ones are used up."""
+
+    start: LogPosition
+    end: LogPosition
 
 
 class _Record(msgspec.Struct, frozen=True, kw_only=True):
@@ -22,6 +29,7 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     header_checksum: str | None = None  # absent before 0.4.0
     label_log_end: LogPosition | None = None  # absent before 0.4.0
+    label_log_start: LogPosition | None = None  # absent before 0.5.0
     payload: memoryview
 
 
@@ -38,26 +46,26 @@ class Outbox:
         self._path = data_dir / "update"
         self._position_path = data_dir / "label_position.json"
         self._refusal_path = data_dir / "refused_update"
-        # As of `read_upload`, no update has counted a label after this position.
-        self.label_log_end = LOG_POSITION_MAX
+        self._labels: LabelRange | None = None  # of the update that `read_upload` returned
 
-    def initialize_label_log_end(self, flushed_end: LogPosition) -> None:
-        """Set `label_log_end` if `read_upload` found none.
+    def load_label_range(self, log_end: LogPosition) -> LabelRange:
+        """Return the stored update's range, or an empty one. Call this after `read_upload`.
 
-        A lost update may have counted every label before `flushed_end`. Only the position file
-        proves otherwise, because `write_upload` deletes it.
+        A lost update may have counted every label before `log_end`. Only the position file proves
+        otherwise, because `write_upload` deletes it.
         """
-        if self.label_log_end != LOG_POSITION_MAX:
-            return
-        try:
-            content = self._position_path.read_bytes()
-            self.label_log_end = msgspec.json.decode(content, type=LogPosition)
-        except (OSError, ValueError):
-            self.label_log_end, content = flushed_end, msgspec.json.encode(flushed_end)
-            with contextlib.suppress(OSError):  # without the file, the next boot counts fewer
-                write_atomically(self._position_path, content, durable=False)
+        if (labels := self._labels) is None:
+            try:
+                position = msgspec.json.decode(self._position_path.read_bytes(), type=LogPosition)
+            except (OSError, ValueError):
+                position = log_end
+                with contextlib.suppress(OSError):  # without the file, the next boot counts fewer
+                    write_atomically(self._position_path, msgspec.json.encode(position))
+            labels = LabelRange(position, position)
+        # Positions start again if the log is deleted between two boots.
+        return LabelRange(min(labels.start, log_end), min(labels.end, log_end))
 
-    def write_upload(self, upload: Upload, label_log_end: LogPosition | None = None) -> None:
+    def write_upload(self, upload: Upload, labels: LabelRange | None = None) -> None:
         record = _Record(
             format_version=1,
             round=upload.round,
@@ -65,7 +73,8 @@ class Outbox:
             base_version=upload.base_version,
             digest=upload.digest,
             header_checksum=_compute_header_checksum(upload),
-            label_log_end=label_log_end,
+            label_log_end=labels.end if labels else None,
+            label_log_start=labels.start if labels else None,
             payload=memoryview(upload.payload),
         )
         remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
@@ -92,7 +101,8 @@ class Outbox:
         except (OSError, ValueError) as error:
             logger.error("update_file_corrupt", extra={"path": self._path, "error": str(error)})
             return None
-        self.label_log_end = record.label_log_end or LOG_POSITION_MAX
+        if end := record.label_log_end:
+            self._labels = LabelRange(record.label_log_start or end, end)
         return Upload(
             record.round, record.box_id, record.base_version, record.digest, record.payload
         )

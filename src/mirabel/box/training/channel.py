@@ -4,6 +4,9 @@ The supervisor creates the channel before it forks, so it outlives a restart of 
 agent repeats the whole job regularly, so a lost message or a new trainer needs no
 handshake. An update travels as a memory file descriptor: one system call delivers it, however
 little CPU time the trainer gets afterwards.
+
+After each step the trainer also overwrites the older of two snapshot files, which wakes nobody. If
+it is stopped or killed during that write, the other file has the step before.
 """
 
 import contextlib
@@ -13,19 +16,26 @@ import mmap
 import os
 import select
 import socket
+import struct
 
 import msgspec
+import numpy as np
 
 from mirabel.box.memory_files import create_memory_file
 from mirabel.box.training.messages import (
     Checkpoint,
     CheckpointHeader,
+    Snapshot,
+    SnapshotHeader,
     TrainerMessage,
     TrainingJob,
 )
 from mirabel.learning.variants.trials import TrialResult
 
 _MESSAGE_BYTES_MAX = 1 << 14
+# A snapshot file's sequence number, which is 0 during a write, and the sizes of its two parts.
+_SNAPSHOT_PREFIX = struct.Struct("qqq")
+_SNAPSHOT_READ_COUNT_MAX = 10
 
 
 class TrainerChannel:
@@ -33,10 +43,21 @@ class TrainerChannel:
         self.agent_socket, self._trainer_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.agent_socket.setblocking(False)
         self._trainer_socket.setblocking(False)
+        self._snapshot_descriptors = [create_memory_file("snapshot") for _ in range(2)]
 
     def close(self) -> None:
         self.agent_socket.close()
         self._trainer_socket.close()
+        while self._snapshot_descriptors:
+            os.close(self._snapshot_descriptors.pop())
+
+    def _list_snapshots(self) -> list[tuple[int, ...]]:
+        """Return each file's prefix and descriptor, oldest first."""
+        size = _SNAPSHOT_PREFIX.size
+        return sorted(
+            (*_SNAPSHOT_PREFIX.unpack(os.pread(item, size, 0).ljust(size, b"\0")), item)
+            for item in self._snapshot_descriptors
+        )
 
     # Called in the agent.
 
@@ -63,7 +84,29 @@ class TrainerChannel:
         header = _header_decoder.decode(content)
         return header if isinstance(header, TrialResult) else Checkpoint(header, payload)
 
+    def read_snapshot(self) -> Snapshot | None:
+        """Return a copy of the newest complete snapshot, which may be of an earlier job."""
+        for _ in range(_SNAPSHOT_READ_COUNT_MAX):
+            newest = self._list_snapshots()[-1]
+            sequence, parameter_bytes, header_bytes, descriptor = newest
+            if sequence == 0:
+                break
+            parameters, header = np.empty(parameter_bytes // 4, np.float32), bytearray(header_bytes)
+            os.preadv(descriptor, [parameters.data, header], _SNAPSHOT_PREFIX.size)
+            if newest in self._list_snapshots():
+                return Snapshot(msgspec.msgpack.decode(header, type=SnapshotHeader), parameters)
+        return None
+
     # Called in the trainer.
+
+    def write_snapshot(self, snapshot: Snapshot) -> None:
+        (*_, descriptor), (sequence, *_) = self._list_snapshots()
+        parameters, header = snapshot.parameters, msgspec.msgpack.encode(snapshot.header)
+        os.pwrite(descriptor, bytes(_SNAPSHOT_PREFIX.size), 0)
+        byte_count = os.pwritev(descriptor, [parameters.data, header], _SNAPSHOT_PREFIX.size)
+        if byte_count == parameters.nbytes + len(header):
+            prefix = _SNAPSHOT_PREFIX.pack(sequence + 1, parameters.nbytes, len(header))
+            os.pwrite(descriptor, prefix, 0)
 
     def wait_for_job(self, timeout_s: float) -> bool:
         poller = select.poll()

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -13,21 +13,20 @@ from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import (
     Checkpoint,
     CheckpointHeader,
+    Snapshot,
+    SnapshotHeader,
     TrainerMessage,
     TrainingJob,
 )
-from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
+from mirabel.learning.policy.policies import Policy
 from mirabel.learning.training.adaptation import AdaptedHeads
-from mirabel.learning.training.learner import Step
+from mirabel.learning.training.learner import Step, encode_delta
 from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import AnyStep, TrialStep, VariantLearner
 from mirabel.scheduling.demand import TaskGuidance
-
-# The host may give the trainer no CPU time near the round's end. The agent then sends the update
-# as it was at the last of these fractions of the training window.
-CHECKPOINT_FRACTIONS = (0.4, 0.8)
 
 
 def compute_learner_seed(box_id: str, seed: int) -> int:
@@ -38,6 +37,7 @@ class Progress(NamedTuple):
     wake_time_s: float  # when to call `run_next_step` again, unless a job comes first
     message: TrainerMessage | None = None  # for the agent
     has_run_step: bool = False
+    has_new_snapshot: bool = False
 
 
 class TrainerCore:
@@ -46,27 +46,21 @@ class TrainerCore:
         create_learner: Callable[[Model], VariantLearner],
         load_model_file: Callable[[ModelFile], tuple[Model, Weights]],
         device: NativeDevice,
-        checkpoint_fractions: Sequence[float] = CHECKPOINT_FRACTIONS,
     ) -> None:
         """`load_model_file` raises `OSError` for a file that is deleted or damaged."""
         self._create_learner = create_learner
         self._load_model_file = load_model_file
         self._device = device
-        self._checkpoint_fractions = checkpoint_fractions
         self._model: Model | None = None
         self._learner: VariantLearner | None = None
-        self._started: tuple[int, ModelFile] | None = None  # the learner's round and base
-        self._first_round, self._creation_time_s = 0, 0.0  # of the learner
-        self._start_time_s = 0.0
-        self._counted_round = 0  # of the job that started the round
+        # The learner's round, base and used position.
+        self._started: tuple[int, ModelFile, int] | None = None
         self._step: AnyStep | None = None
-        self._checkpoint_count = 0  # how many of the fractions have passed
-        self._is_final_sent = False
-        self._agent_start_time_s = 0.0  # of the agent that got the checkpoints
+        self._is_checkpoint_sent = False
         self._finished_trial: Trial | None = None
         self.job: TrainingJob | None = None
 
-    def accept_job(self, job: TrainingJob | None, now_s: float) -> bool:
+    def accept_job(self, job: TrainingJob | None) -> bool:
         """Return true if the learner is new, and needs the label log from its start.
 
         That happens at the first job, and when a published model changes the tasks or classes.
@@ -74,35 +68,22 @@ class TrainerCore:
         previous_learner, self.job = self._learner, None
         if job is None:
             return False
-        if self._started != (job.key.round, job.base):
+        if self._started != (job.key.round, job.base, job.used_position):
             try:
-                self._start_round(job, now_s)
+                self._start_round(job)
             except OSError:
                 return False  # a newer job follows
         if self._learner is not None and self._model is not None:
             self._learner.set_guidance(resize_guidance(job.guidance, self._model.task_count))
             self._learner.set_focus(job.focus)
-        if job.agent_start_time_s != self._agent_start_time_s:
-            self._agent_start_time_s = job.agent_start_time_s
-            self._checkpoint_count, self._is_final_sent = 0, False
         self.job = job
         return self._learner is not previous_learner
 
-    def add_labels(
-        self, examples: Examples, time_s: float, round_number: int, is_new: bool = False
-    ) -> None:
-        """Call this only while there is a `job`. `round_number` is as in `LabelRecord`.
-
-        `is_new` says that no earlier learner had these labels.
-        """
+    def add_labels(self, examples: Examples, time_s: float, positions: Array) -> None:
+        """Call this only while there is a `job`. `positions` is as in `UnusedLabels`."""
         if self._learner is None or self.job is None:
             raise RuntimeError("add_labels was called without a job")
-        # A label adds weight to one round only, however often the log is read: its own, or the
-        # next unless an earlier learner or the agent may have uploaded it.
-        is_new |= round_number > self._first_round or time_s > self._creation_time_s
-        last_round = round_number + (is_new and round_number != self.job.counted_round)
-        is_counted = round_number > 0 and round_number - 1 <= self.job.key.round <= last_round
-        self._learner.add_examples(examples, time_s, is_counted=is_counted, last_round=last_round)
+        self._learner.add_examples(examples, time_s, positions)
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
     def run_next_step(self, now_s: float) -> Progress:
@@ -112,20 +93,25 @@ class TrainerCore:
             self._stop_training()
             return Progress(math.inf)
         if job.stop_time_s is None or now_s >= job.stop_time_s:
-            if job.stop_time_s is not None and not self._is_final_sent:
-                self._is_final_sent = True
-                return Progress(now_s, self._build_checkpoint(job, learner, True))
+            if job.stop_time_s is not None and not self._is_checkpoint_sent:
+                self._is_checkpoint_sent = True
+                return Progress(now_s, self._build_checkpoint(job, learner))
             if isinstance(self._step, Step):
                 self._stop_training()
             return self._advance_step(job, learner, now_s, math.inf)
-        self._is_final_sent = False
-        window_s = job.stop_time_s - self._start_time_s
-        times_s = [self._start_time_s + window_s * part for part in self._checkpoint_fractions]
-        passed_count = sum(now_s >= time_s for time_s in times_s)
-        if passed_count > self._checkpoint_count:
-            self._checkpoint_count = passed_count
-            return Progress(now_s, self._build_checkpoint(job, learner, False))
-        return self._advance_step(job, learner, now_s, [*times_s, job.stop_time_s][passed_count])
+        self._is_checkpoint_sent = False
+        return self._advance_step(job, learner, now_s, job.stop_time_s)
+
+    def get_snapshot(self) -> Snapshot | None:
+        """Return the state after the last step. The next step changes its parameters."""
+        job, learner = self.job, self._learner
+        if job is None or learner is None or (progress := learner.get_progress()) is None:
+            return None
+        record, end_position, parameters = progress
+        header = SnapshotHeader(
+            job.key, job.base, job.focus.is_alarmed, job.used_position, end_position, record
+        )
+        return Snapshot(header, parameters)
 
     def take_adapted_heads(self) -> AdaptedHeads | None:
         """Return new heads for the server, if any. Call this after `run_next_step`."""
@@ -153,34 +139,43 @@ class TrainerCore:
             return Progress(min(now_s + wait_s, limit_s))
         if result := learner.run_step(self._step):
             self._finished_trial = result.trial
-        self._step = None
-        return Progress(now_s, result, has_run_step=True)
+        step, self._step = self._step, None
+        return Progress(now_s, result, has_run_step=True, has_new_snapshot=isinstance(step, Step))
 
     def _stop_training(self) -> None:
         self._step = None
         self._device.stop_training()
 
-    def _start_round(self, job: TrainingJob, now_s: float) -> None:
+    def _start_round(self, job: TrainingJob) -> None:
         model, weights = self._load_model_file(job.base)
         if self._learner is None or model is not self._model:
             self._model, self._learner = model, self._create_learner(model)
-            self._first_round, self._creation_time_s = job.key.round, now_s
         self._stop_training()
-        # The labels of `counted_round` may be waiting to count in the round after it.
-        has_agent_counted = job.counted_round > self._counted_round
-        self._learner.expire_counts(max(job.key.round, has_agent_counted * (job.counted_round + 2)))
-        self._counted_round = job.counted_round
-        self._learner.start_round(weights, job.base.version, job.base.variant)
-        self._started, self._start_time_s = (job.key.round, job.base), now_s
-        self._checkpoint_count, self._is_final_sent = 0, False
+        self._learner.start_round(weights, job.base.version, job.base.variant, job.used_position)
+        self._started = (job.key.round, job.base, job.used_position)
+        self._is_checkpoint_sent = False
 
-    def _build_checkpoint(
-        self, job: TrainingJob, learner: VariantLearner, is_final: bool
-    ) -> Checkpoint:
+    def _build_checkpoint(self, job: TrainingJob, learner: VariantLearner) -> Checkpoint:
         if isinstance(self._step, Step):
             learner.count_untrained_examples()
-        header = CheckpointHeader(job.key, is_final, self._step is not None, job.focus.is_alarmed)
+        progress = learner.get_progress()
+        end_position = progress.end_position if progress else job.used_position
+        header = CheckpointHeader(
+            job.key, self._step is not None, job.focus.is_alarmed, end_position
+        )
         return Checkpoint(header, learner.build_update())
+
+
+def encode_snapshot(
+    model: Model, policy: Policy, base_weights: Weights, snapshot: Snapshot
+) -> Checkpoint:
+    """Unlike the trainer's own update, this one is neither extrapolated nor amplified."""
+    header, parameters = snapshot
+    delta = parameters - model.flatten_parameters(base_weights) if len(parameters) else None
+    return Checkpoint(
+        CheckpointHeader(header.key, True, header.is_alarmed, header.end_position),
+        encode_delta(model, policy, header.record, delta),
+    )
 
 
 def resize_guidance(guidance: TaskGuidance, task_count: int) -> TaskGuidance:

@@ -6,6 +6,8 @@ import msgspec
 
 from mirabel.box.storage.models import ModelFile
 from mirabel.common.files import Bytes
+from mirabel.learning.exchange.updates import TrainingRecord
+from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial, TrialResult
 from mirabel.scheduling.demand import TaskGuidance
@@ -24,20 +26,46 @@ class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     candidates: tuple[ModelFile, ...]  # the files of `trial.variants`
     guidance: TaskGuidance
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
-    counted_round: int = 0  # the last round whose labels the agent has counted in a zero update
-    agent_start_time_s: float = 0.0  # a restarted agent has none of the earlier checkpoints
+    used_position: int = 0  # counted updates have used up the labels up to this position
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):
     key: RoundKey
-    is_final: bool
     is_step_pending: bool  # the learner had work for which no idle units were left
     is_alarmed: bool = False  # as in the `TrainingFocus` that it was built with
+    end_position: int = 0  # of the newest label that the update counts
 
 
 class Checkpoint(NamedTuple):
+    """The round's encoded update."""
+
     header: CheckpointHeader
     payload: Bytes | None  # `None` if nothing is worth sending
+
+
+class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
+    key: RoundKey
+    base: ModelFile
+    is_alarmed: bool
+    used_position: int
+    end_position: int
+    record: TrainingRecord
+
+    def is_valid_for(self, job: TrainingJob) -> bool:
+        """Steps from before an alarm would count in the model that the box should leave."""
+        is_same = (self.key, self.base, self.used_position) == (
+            job.key,
+            job.base,
+            job.used_position,
+        )
+        return is_same and (self.is_alarmed or not job.focus.is_alarmed)
+
+
+class Snapshot(NamedTuple):
+    """The trainer's state after a step, from which the agent can encode an update."""
+
+    header: SnapshotHeader
+    parameters: FloatArray  # empty for an update of zeros
 
 
 TrainerMessage = Checkpoint | TrialResult

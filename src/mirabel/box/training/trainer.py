@@ -7,26 +7,20 @@ killed at any point.
 import math
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import (
-    LOG_POSITION_MAX,
-    UNASSIGNED_ROUND,
-    LabelLogReader,
-    LabelRecord,
-    LogPosition,
-    merge_records,
-)
+from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
+from mirabel.box.training.label_positions import read_labels
 from mirabel.box.training.messages import TrainingJob
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.allocator import release_free_memory
@@ -36,7 +30,7 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.variants.variant_learner import VariantLearner
 
 # A label that is dated this far ahead was written before the clock was set back, as by a boot
-# without a real-time clock. It gets an age at which it is replayed, but is not recent.
+# without a real-time clock. It gets an age that is beyond `training.window_s`.
 CLOCK_STEP_MIN_S = 10.0
 UNKNOWN_AGE_S = 600.0
 
@@ -74,7 +68,7 @@ class Trainer:
 
     def accept_job(self, job: TrainingJob | None, now_s: float) -> None:
         self._failed_files.clear()
-        if self._core.accept_job(job, now_s):
+        if self._core.accept_job(job):
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
             self._task_history = read_task_history(self._data_dir)
         if self._core.job is not None:
@@ -85,7 +79,9 @@ class Trainer:
     def run_next_step(self, now_s: float) -> float:
         """Return when to call this again."""
         cpu_start_s = time.process_time()
-        wake_time_s, message, has_run_step = self._core.run_next_step(now_s)
+        wake_time_s, message, has_run_step, has_new_snapshot = self._core.run_next_step(now_s)
+        if has_new_snapshot and (snapshot := self._core.get_snapshot()):
+            self._channel.write_snapshot(snapshot)
         if has_run_step:
             cpu_s = time.process_time() - cpu_start_s
             self._shared_state.add_training_s(self._device.get_step_duration_s(cpu_s))
@@ -116,40 +112,19 @@ class Trainer:
     def _read_labels(self, version: int, now_s: float) -> None:
         """Date labels as the agent did, since they are compared with the onsets of its alarms."""
         flushes = self._shared_state.list_label_flushes()
-        is_first_read = not self._shared_state.has_trainer_read_labels[0]
-        self._shared_state.has_trainer_read_labels[0] = 1
+        reader, history, wall_time_s = self._label_log, self._task_history, time.time()
+        # These precede the oldest flush. Only the wall clock spans a reboot.
         end = flushes[0].end if flushes else LOG_POSITION_MAX
-        self._read_earlier_labels(version, end, now_s, is_first_read)
-        for time_s, end, round_number in flushes[1:]:
-            if round_number == UNASSIGNED_ROUND:  # the job is from an agent that has since exited
-                break
-            if end > self._label_log.position:
-                for record in self._read_records(version, end):
+        for record, positions in read_labels(reader, end, history, version):
+            age_s = wall_time_s - record.wall_time_s
+            age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
+            self._label_time_s = max(self._label_time_s, now_s - age_s)
+            self._core.add_labels(record.examples, self._label_time_s, positions)
+        for time_s, end in flushes[1:]:
+            if end > reader.position:
+                for record, positions in read_labels(reader, end, history, version):
                     self._label_time_s = max(self._label_time_s, time_s)
-                    self._core.add_labels(
-                        record.examples, self._label_time_s, round_number, is_first_read
-                    )
-
-    def _read_earlier_labels(
-        self, version: int, end: LogPosition, now_s: float, is_first_read: bool
-    ) -> None:
-        """Read the labels before the oldest flush. Only the wall clock spans a reboot."""
-        wall_time_s, assignment = time.time(), self._shared_state.read_boot_assignment()
-        for part_end, is_uploaded in ((min(assignment.uploaded_end, end), True), (end, False)):
-            for record in self._read_records(version, part_end):
-                age_s = wall_time_s - record.wall_time_s
-                age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
-                self._label_time_s = max(self._label_time_s, now_s - age_s)
-                round_number, is_new = record.round, False
-                if round_number == UNASSIGNED_ROUND and not is_uploaded:
-                    round_number, is_new = assignment.get_label_round(now_s - age_s), is_first_read
-                self._core.add_labels(record.examples, self._label_time_s, round_number, is_new)
-
-    def _read_records(self, version: int, end: LogPosition) -> Iterator[LabelRecord]:
-        """Yield the next labels that `version` may be trained on."""
-        for record in merge_records(self._label_log.read_records(end)):
-            if examples := self._task_history.select_examples(record.examples, version):
-                yield record._replace(examples=examples)
+                    self._core.add_labels(record.examples, self._label_time_s, positions)
 
     def _release_memory(self) -> None:
         self._has_mapped_file = False

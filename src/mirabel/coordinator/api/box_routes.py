@@ -95,9 +95,6 @@ class BoxRoutes:
             guidance=node.guidance.guidance,
             signature=node.witnesses.sign_version(state.model) if lacks_witness else None,
             lacks_update=self._replica.is_upload_lost(state.round, report.box_id),
-            freeze_ages_s=self._replica.view.list_freeze_ages_s(
-                2 * node.config.fleet.round_period_s
-            ),
         )
         return web.Response(body=msgspec.msgpack.encode(directive))
 

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import math
-from collections import deque
 
 import msgspec
 
@@ -13,7 +11,6 @@ from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
 
 SWAP_ATTEMPTS_MAX = 5
-FREEZE_COUNT_MAX = 16
 
 
 class HeadView:
@@ -25,8 +22,6 @@ class HeadView:
     def __init__(self) -> None:
         self.head: Head | None = None
         self._deadline = 0.0
-        self._frozen_at = -math.inf  # stays unknown if the first head is frozen
-        self._freeze_intervals: deque[tuple[float, float]] = deque(maxlen=FREEZE_COUNT_MAX)
         self._changed = asyncio.Event()
 
     def get_head(self) -> Head:
@@ -39,22 +34,6 @@ class HeadView:
             return self.head.remaining_s
         return self._deadline - asyncio.get_running_loop().time()
 
-    def list_freeze_ages_s(self, age_max_s: float) -> tuple[tuple[float, float], ...]:
-        """Return the ages of the start and the end of each freeze that ended within `age_max_s`.
-
-        Frozen time does not count against `age_max_s`. A current freeze is last, and ends at age 0.
-        """
-        now = asyncio.get_running_loop().time()
-        intervals = list(self._freeze_intervals)
-        if self.head is not None and self.head.frozen:
-            intervals.append((self._frozen_at, now))
-        ages_s = []
-        for start, end in reversed(intervals):
-            if now - end <= age_max_s:
-                ages_s.append((now - start, now - end))
-                age_max_s += max(end - start, 0.0)
-        return tuple(reversed(ages_s))
-
     def observe_head(self, head: Head, remaining_s: float | None = None) -> None:
         """Adopt `head` if it is newer.
 
@@ -63,11 +42,6 @@ class HeadView:
         now = asyncio.get_running_loop().time()
         deadline = now + (head.remaining_s if remaining_s is None else remaining_s)
         if self.head is None or head.sequence > self.head.sequence:
-            if self.head is not None and head.frozen != self.head.frozen:
-                if head.frozen:
-                    self._frozen_at = now
-                else:
-                    self._freeze_intervals.append((self._frozen_at, deadline - head.remaining_s))
             self.head = head
             self._deadline = deadline
             self._changed.set()

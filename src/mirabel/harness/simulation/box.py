@@ -11,11 +11,14 @@ from mirabel.box.agent.round_machine import (
     RECEIPT_TIMEOUT_S,
     CancelUpload,
     Effect,
+    QueryUpload,
+    RecoverUpdate,
     RoundMachine,
     SendUpload,
     StoreUpdate,
     UploadOutcome,
 )
+from mirabel.box.agent.uploader import STATUS_BYTES
 from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.plan import format_box_id
@@ -51,7 +54,7 @@ from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
 from mirabel.scheduling.upload_timing import GRACE_MAX_S, get_grace_s
-from mirabel.wire.boxes import Directive, ModelPointer
+from mirabel.wire.boxes import Directive, ModelPointer, UploadStatus
 from mirabel.wire.client import Upload
 
 _TICKS_PER_COMPUTE_SAMPLE = 3
@@ -88,7 +91,7 @@ class SimulatedBox:
         self._link = SimulatedLink(conditions, link_generator)
         self._polls = PollPlanner(scenario.round_period_s, self._generator.spawn(1)[0].random)
         self._report_planner = ReportPlanner(scenario.round_period_s)
-        update_bytes = estimate_update_bytes(
+        self._update_bytes = update_bytes = estimate_update_bytes(
             context.model, context.policy.codec.get_update_bits(context.model.trains_scales)
         )
         self._pacing_lead_s = compute_pacing_lead_s(
@@ -100,6 +103,8 @@ class SimulatedBox:
         self._waiting_labels: list[Label] = []
         self._flush_time_s = 0.0
         self._stored_upload: Upload | None = None
+        self._stored_positions = (0, 0)  # as in its `LabelRange`
+        self._counted_round = 0  # the last that counted an update of this box
         # What the interval, and the round, have produced so far.
         self._reports: list[DeliveredReport] = []
         self._oracle_labels: list[tuple[int, int, int]] = []
@@ -114,6 +119,8 @@ class SimulatedBox:
     def play_interval(self, interval: Interval) -> BoxServing:
         if interval.round.round != self._interval.round.round:
             self._closed_round = self._interval.round
+        if self.id in interval.counted_box_ids:
+            self._counted_round = self._closed_round.round
         self._interval = interval
         while True:
             time_s, handle_event = self._find_next_event()
@@ -160,7 +167,14 @@ class SimulatedBox:
         self._selector = VariantSelector(self._context.model.task_count)
         self._models = models = ModelPlanner(files, installed, self._selector)
         period_s = self._context.scenario.round_period_s
-        self._machine = RoundMachine(period_s, models, self._stored_upload)
+        self._machine = RoundMachine(
+            period_s,
+            models,
+            self._stored_upload,
+            used_position=self._stored_positions[0],
+            stored_end_position=self._stored_positions[1],
+            update_bytes=int(self._update_bytes),
+        )
         self._polls.poll_time_s = now_s
         self._fetch: Fetch | None = None
         self._stable_file: ModelFile | None = None  # is downloaded together with `_fetch`
@@ -234,7 +248,7 @@ class SimulatedBox:
         if labels:
             self._selector.observe_labels(build_examples(labels, self._context.pools.inputs), now_s)
         self._review_choice(now_s)
-        self._trainer.append_labels(labels, now_s, self._machine.get_label_round(now_s))
+        self._trainer.append_labels(labels, now_s)
         self._trainer.accept_job(self._machine.get_job(), now_s)
 
     def _review_choice(self, now_s: float) -> None:
@@ -284,11 +298,15 @@ class SimulatedBox:
             self._selector.record_trial(message, now_s)
             self._flush_state(now_s)
         elif message is not None:
-            header, payload = message
-            payload = self._faults.alter_update(payload, header.key.base_version, now_s)
-            effects = self._machine.accept_checkpoint(Checkpoint(header, payload), now_s)
+            effects = self._machine.accept_checkpoint(self._alter_checkpoint(message, now_s), now_s)
             self._perform_effects(effects, now_s)
             self._flush_state(now_s)
+
+    def _alter_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> Checkpoint:
+        header, payload = checkpoint
+        return Checkpoint(
+            header, self._faults.alter_update(payload, header.key.base_version, now_s)
+        )
 
     def _start_fetch(self, now_s: float) -> None:
         if self._fetch is not None or (fetch := self._models.plan_fetch()) is None:
@@ -328,14 +346,27 @@ class SimulatedBox:
         self._flush_state(now_s)
 
     def _perform_effects(self, effects: list[Effect], now_s: float) -> None:
-        """The other effects only change what a real box reports and logs."""
+        """`UploadResult` only changes what a real box reports and logs."""
         for effect in effects:
             match effect:
-                case StoreUpdate(key, payload):
+                case RecoverUpdate(job):
+                    checkpoint = self._trainer.recover_update(job)
+                    checkpoint = checkpoint and self._alter_checkpoint(checkpoint, now_s)
+                    self._perform_effects(
+                        self._machine.finish_recovery(job.key, checkpoint, now_s), now_s
+                    )
+                case QueryUpload(upload):
+                    self._up_bytes += STATUS_BYTES // 2
+                    self._down_bytes += STATUS_BYTES // 2
+                    is_counted = upload.round == self._counted_round
+                    status = UploadStatus("counted" if is_counted else "absent", upload.digest)
+                    self._perform_effects(self._machine.accept_status(upload, status), now_s)
+                case StoreUpdate(key, payload, end_position):
                     digest = compute_digest(payload)
                     upload = Upload(key.round, self.id, key.base_version, digest, payload)
                     self._stored_upload = upload
-                    self._perform_effects(self._machine.finish_store(upload), now_s)
+                    self._stored_positions = (self._machine.used_position, end_position)
+                    self._perform_effects(self._machine.finish_store(upload, end_position), now_s)
                 case SendUpload(upload):
                     self._start_upload(upload, max(now_s, self._faults.flood_time_s or 0.0))
                 case CancelUpload(upload):
@@ -362,7 +393,8 @@ class SimulatedBox:
 
     def _end_upload(self, upload: Upload, outcome: UploadOutcome, now_s: float) -> None:
         self._upload, self._upload_end_s = None, math.inf
-        effects = self._machine.finish_upload(upload, outcome, now_s - self._upload_start_s)
+        duration_s = self._link.measure_online_s(self._upload_start_s, now_s)
+        effects = self._machine.finish_upload(upload, outcome, duration_s)
         self._perform_effects(effects, now_s)
 
     def _accept_upload(self, upload: Upload, now_s: float) -> UploadOutcome:

@@ -70,6 +70,7 @@ class SimulatedCoordinator:
         self._rejected_versions: dict[str, tuple[int, ...]] = {}
         self._oracle_contents: dict[int, bytes] = {}
         self._unsent_version: CommittedVersion | None = None
+        self._unsent_counted_box_ids = frozenset[str]()
         self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
         self._leader_changes_s = find_leader_changes(context.scenario)
@@ -90,7 +91,8 @@ class SimulatedCoordinator:
         if is_last := end_s > round_end_s - 1e-6:
             end_s = round_end_s
         version, self._unsent_version = self._unsent_version, None
-        return Interval(self.open_round, start_s, end_s, is_last, self._guidance, version)
+        box_ids, self._unsent_counted_box_ids = self._unsent_counted_box_ids, frozenset()
+        return Interval(self.open_round, start_s, end_s, is_last, self._guidance, version, box_ids)
 
     def run_controller(self, interval: Interval, reports: Iterable[DeliveredReport]) -> None:
         """Deliver the reports of `interval` in order of time."""
@@ -142,6 +144,7 @@ class SimulatedCoordinator:
         skipped = create_skip_manifest(head, task_names, digests, reason, delay_s)
         details = VersionDetails(self._table)
         version, manifest = record_result(head, blobs, details, skipped, digests, result)
+        self._unsent_counted_box_ids = frozenset(item.box_id for item in manifest.updates)
         record_rejections(self._rejected_versions, head.current.version, result.rejected)
         self._head = replace(head, round=head.round + 1, task_weights=manifest.task_weights)
         if version is not None:

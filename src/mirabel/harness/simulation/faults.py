@@ -1,5 +1,6 @@
 """What a scenario's faults mean in virtual time. docs/simulator.md lists the simplifications."""
 
+import itertools
 import math
 from collections.abc import Iterable
 from typing import Literal
@@ -64,6 +65,10 @@ class SimulatedLink:
         while not self.is_online(time_s):
             time_s = self._find_next_change(time_s)
         return time_s
+
+    def measure_online_s(self, start_s: float, end_s: float) -> float:
+        times_s = [start_s, *(s for s in self._change_times_s if start_s < s < end_s), end_s]
+        return sum(b - a for a, b in itertools.pairwise(times_s) if self.is_online(a))
 
     def transfer_bytes(
         self, direction: Literal["up", "down"], byte_count: int, start_s: float, limit_s: float

@@ -36,6 +36,7 @@ class Interval(msgspec.Struct, frozen=True):
     is_last: bool  # of its round, whose `end_s` is then final
     guidance: TaskGuidance
     new_version: CommittedVersion | None
+    counted_box_ids: frozenset[str] = frozenset()  # of the previous round, in the first interval
 
 
 class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):

@@ -4,9 +4,11 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from mirabel.box.training.core import CHECKPOINT_FRACTIONS, TrainerCore, compute_learner_seed
+import numpy as np
+
+from mirabel.box.training.core import TrainerCore, compute_learner_seed, encode_snapshot
 from mirabel.box.training.device import MeteredDevice
-from mirabel.box.training.messages import TrainerMessage, TrainingJob
+from mirabel.box.training.messages import Checkpoint, TrainerMessage, TrainingJob
 from mirabel.cluster.plan import format_box_id
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import Crash
@@ -35,10 +37,8 @@ class SimulatedTrainer:
         self._seed = compute_learner_seed(format_box_id(box_index), box_index)
         outages = select_outages(conditions.events, "box", "trainer")
         self._can_restart = any(isinstance(outage, Crash) for outage in outages)
-        # An early checkpoint costs as much time as ten steps, and changes nothing without a fault.
-        needs_checkpoints = outages or conditions.has_limited_link()
-        self._checkpoint_fractions = CHECKPOINT_FRACTIONS if needs_checkpoints else ()
         self._log: list[tuple[list[Label], float, int]] = []  # only if the trainer can restart
+        self._label_count = 0  # the position of the newest label
         self._now_s = 0.0
         self.training_s = 0.0  # cumulative device time
         self.restart(keeps_log=True)
@@ -51,33 +51,41 @@ class SimulatedTrainer:
             lambda model: VariantLearner(model, context.policy, costs, self._seed),
             lambda file: (context.model, self._versions.weights[file.digest]),
             self._device,
-            self._checkpoint_fractions,
         )
         if not keeps_log:
             self._log.clear()
         self._unread = deque(self._log)
         self.wake_time_s = math.inf
 
-    def append_labels(self, labels: list[Label], now_s: float, round_number: int) -> None:
+    def append_labels(self, labels: list[Label], now_s: float) -> None:
         if labels and self._context.policy.training.enabled:
-            self._unread.append((labels, now_s, round_number))
+            self._unread.append((labels, now_s, self._label_count + 1))
+            self._label_count += len(labels)
             if self._can_restart:
                 self._log.append(self._unread[-1])
 
     def accept_job(self, job: TrainingJob | None, now_s: float) -> None:
         self._now_s = self.wake_time_s = now_s
-        self._core.accept_job(job, now_s)
+        self._core.accept_job(job)
         while self._unread and self._core.job is not None:
-            labels, time_s, round_number = self._unread.popleft()
+            labels, time_s, first_position = self._unread.popleft()
             examples = build_examples(labels, self._context.pools.inputs)
-            self._core.add_labels(examples, time_s, round_number)
+            self._core.add_labels(examples, time_s, first_position + np.arange(len(labels)))
 
     def run_next_step(self, now_s: float) -> TrainerMessage | None:
         self._now_s = now_s
-        self.wake_time_s, message, has_run_step = self._core.run_next_step(now_s)
+        self.wake_time_s, message, has_run_step, _ = self._core.run_next_step(now_s)
         if has_run_step:
             self.training_s += self._device.get_step_duration_s(0.0)
         return message
+
+    def recover_update(self, job: TrainingJob) -> Checkpoint | None:
+        """Encode the last finished step, as the agent of a late trainer does."""
+        snapshot, context = self._core.get_snapshot(), self._context
+        if snapshot is None or not snapshot.header.is_valid_for(job):
+            return None
+        weights = self._versions.weights[job.base.digest]
+        return encode_snapshot(context.model, context.policy, weights, snapshot)
 
     def take_adapted_heads(self) -> AdaptedHeads | None:
         return self._core.take_adapted_heads()

@@ -1,6 +1,7 @@
 """Local training on one box. The caller owns the clock and charges each step's units."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recent
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.trajectory import Trajectory
+from mirabel.learning.training.unused_labels import UnusedLabels
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 
@@ -36,12 +38,21 @@ class Step:
     batch: Batch
 
 
+class Progress(NamedTuple):
+    """What an update would hold now."""
+
+    record: TrainingRecord
+    end_position: int  # of the newest label that `record` counts
+    parameters: FloatArray  # a view that the next step changes, or empty for an update of zeros
+
+
 @dataclass(slots=True)
 class _Round:
     base_version: int
     trajectory: Trajectory
-    counts: Array  # by task: examples in row 0, wrong answers in row 1
     task_weight_sums: Array
+    end_position: int = 0  # of the newest label that preceded a step
+    spent_credit: float = 0.0
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
     lacks_compute: bool = False  # so it has an update even with no step
@@ -50,11 +61,15 @@ class _Round:
         """As `Trajectory.restart`. The examples still count, once another step has run."""
         self.trajectory.restart(shifts)
         self.task_weight_sums[:] = 0
+        self.spent_credit = 0.0
         self.lacks_compute = False
 
 
 class LocalLearner:
-    """Turns examples and idle compute into one update per round. Deterministic for a seed."""
+    """Turns examples and idle compute into one update per round. Deterministic for a seed.
+
+    Every round trains on a label and counts it, until `start_round` is told that it is used up.
+    """
 
     def __init__(self, model: Model, policy: Policy, costs: ComputeCosts, seed: int) -> None:
         self._model = model
@@ -70,8 +85,9 @@ class LocalLearner:
         self._drift_priorities = np.ones(model.task_count, np.float32)
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
-        # An example counts toward the round of the first step after its arrival.
-        self._pending_counts: dict[int, Array] = {}  # as `_Round.counts`, by `last_round`
+        self._unused_labels = UnusedLabels(model.task_count)
+        self._last_position = 0
+        self._has_drift_epochs = False
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
 
     @property
@@ -79,48 +95,47 @@ class LocalLearner:
         return 0 if self._round is None else self._round.trajectory.step_count
 
     def add_examples(
-        self, examples: Examples, now_s: float, *, is_counted: bool = True, last_round: int = 0
+        self, examples: Examples, now_s: float, positions: Array | None = None
     ) -> None:
-        """Without `is_counted`, the examples are trained on but add no weight to an update.
-
-        `last_round` is the last in which they may add weight; see `expire_counts`.
-        """
-        model = self._model
-        examples = examples.select_rows(model.can_train(examples.labels, examples.task_indices))
+        """`positions` is as in `UnusedLabels`. By default they follow the previous call's."""
+        if positions is None:
+            positions = self._last_position + 1 + np.arange(len(examples))
+        rows = self._model.can_train(examples.labels, examples.task_indices)
+        examples, positions = examples.select_rows(rows), positions[rows]
         if not self._settings.enabled or len(examples) == 0:
             return
-        self._store.add_examples(examples, now_s)
+        self._last_position = int(positions[-1])
+        self._unused_labels.add_labels(examples, positions)
+        self._store.add_examples(examples, now_s, positions)
         self._update_drifted_tasks(now_s)
         self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
-        if not is_counted:
-            return
-        tasks, task_count = examples.task_indices, self._model.task_count
-        counts = self._pending_counts.setdefault(last_round, np.zeros((2, task_count), np.int64))
-        counts[0] += np.bincount(tasks, minlength=task_count)
-        counts[1] += np.bincount(tasks[examples.is_wrong], minlength=task_count)
-
-    def expire_counts(self, round_number: int) -> None:
-        """Drop the weight of uncounted examples whose `last_round` is before `round_number`."""
-        pending = self._pending_counts
-        self._pending_counts = {key: pending[key] for key in pending if key >= round_number}
 
     def count_untrained_examples(self) -> None:
         """Add the examples that wait for compute to the weight of this round's update."""
         if self._round is not None:
-            self._round.lacks_compute = True
-            self._count_pending_examples(self._round)
+            self._round.lacks_compute, self._round.end_position = True, self._last_position
 
-    def start_round(self, base_weights: Weights, base_version: int) -> None:
-        """Train from `base_weights`, which must stay valid until the next call returns."""
-        model = self._model
+    def start_round(
+        self, base_weights: Weights, base_version: int, used_position: int | None = None
+    ) -> None:
+        """Train from `base_weights`, which must stay valid until the next call returns.
+
+        `used_position` is the `end_position` of the last counted update. By default, the previous
+        round's update was counted.
+        """
+        model, labels = self._model, self._unused_labels
+        if used_position is None:
+            used_position = labels.get_last_position(self._count_update_labels())
+        labels.use_labels(used_position)
+        self._store.used_position = used_position
         self._round = None  # frees two copies of the model before the next are made
         self._optimizer.start_round()
         extrapolation = 0.0 if model.anchoring else self._settings.extrapolation
         trajectory = Trajectory(model, base_weights, extrapolation)
-        counts = np.zeros((2, model.task_count), np.int64)
-        self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
-        if self._pending_counts:  # labels too few to earn a step get one before they expire
-            self._sample_credit = max(self._sample_credit, self._settings.batch_size)
+        self._round = _Round(base_version, trajectory, np.zeros(model.task_count))
+        if labels:  # earlier steps on them are lost, and labels too few to earn a step get one
+            credit = float(self._epoch_counts @ labels.count_by_task(len(labels))[0])
+            self._sample_credit = max(self._sample_credit, credit, self._settings.batch_size)
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
         """Declare that the task drifted at `before_s`. Its older examples are only restyled."""
@@ -174,35 +189,54 @@ class LocalLearner:
             gradients, error = self._compute_gradients(self._round, step.batch)
             optimizer.apply_step(trajectory.weights, gradients, error)
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
-        self._sample_credit -= max(self._settings.batch_size, len(step.batch.labels))
+        credit = max(self._settings.batch_size, len(step.batch.labels))
+        self._sample_credit -= credit
+        self._round.spent_credit += credit
         self._round.task_weight_sums += self._task_weights
-        self._count_pending_examples(self._round)
+        self._round.end_position = self._last_position
+
+    def get_progress(self) -> Progress | None:
+        """Return `None` if no label counts."""
+        state, label_count = self._round, self._count_update_labels()
+        if state is None or label_count == 0:
+            return None
+        step_count = state.trajectory.step_count
+        example_counts, wrong_counts = self._unused_labels.count_by_task(label_count)
+        weights = state.task_weight_sums / step_count if step_count else self._task_weights
+        record = TrainingRecord(
+            example_counts, wrong_counts, tuple(weights.tolist()), step_count, state.base_version
+        )
+        # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
+        # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
+        is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
+        parameters = state.trajectory.vector[: 0 if is_correct or step_count == 0 else None]
+        return Progress(record, self._unused_labels.get_last_position(label_count), parameters)
 
     def build_update(self) -> bytes | None:
-        """Encode the progress so far, with no side effect. `None` if no new label counts."""
-        if self._round is None:
-            return None
-        trajectory = self._round.trajectory
-        example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
-        if not any(example_counts) or not (trajectory.step_count or self._round.lacks_compute):
-            return None
-        mean_weights = self._task_weights
-        if trajectory.step_count:
-            mean_weights = self._round.task_weight_sums / trajectory.step_count
-        record = TrainingRecord(
-            example_counts,
-            wrong_counts,
-            tuple(mean_weights.tolist()),
-            trajectory.step_count,
-            self._round.base_version,
-        )
-        update_bits = self._policy.codec.get_update_bits(self._model.trains_scales)
-        bits = update_bits if update_bits < FLOAT_BITS else None
-        return encode_update(self._model, record, self._compute_delta(self._round), bits)
+        """Encode the progress so far, with no side effect. `None` if no label counts."""
+        progress = self.get_progress()
+        return None if progress is None else self.encode_progress(progress)
 
-    def _count_pending_examples(self, state: _Round) -> None:
-        state.counts += sum(self._pending_counts.values())
-        self._pending_counts.clear()
+    def encode_progress(self, progress: Progress) -> bytes:
+        """`progress` must be from after the last step."""
+        delta = None
+        if len(progress.parameters) and self._round is not None:
+            delta = self._round.trajectory.compute_delta(self._optimizer.finish_update)
+        return encode_delta(self._model, self._policy, progress.record, delta)
+
+    def _count_update_labels(self) -> int:
+        """Return how many of the oldest unused labels this round's update counts."""
+        state = self._round
+        if state is None or not (state.trajectory.step_count or state.lacks_compute):
+            return 0
+        label_count = self._unused_labels.count_labels(state.end_position)
+        credit = self._sample_credit
+        if state.lacks_compute or not self._has_drift_epochs or credit < self._settings.batch_size:
+            return label_count
+        # The round ends before a drift's epochs do. An update needs a label, so the remaining
+        # epochs keep their share of the labels. Otherwise one step would use up a whole batch.
+        remaining_fraction = credit / (credit + state.spent_credit)
+        return label_count - int(min(label_count, _DRIFT_EXAMPLE_COUNT) * remaining_fraction)
 
     def _recenter_model(self, state: _Round, slots: Array) -> float:
         """If a new drift has moved the inputs, start again for them. Return the units spent."""
@@ -247,16 +281,19 @@ class LocalLearner:
 
     def _update_drifted_tasks(self, now_s: float) -> None:
         settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)
+        self._has_drift_epochs = settings.drift_epoch_count > 0 and bool(is_drifted.any())
         example_counts = np.maximum(self._store.count_new_examples(), _DRIFT_EXAMPLE_COUNT)
         extra_epoch_counts = settings.drift_epoch_count * _DRIFT_EXAMPLE_COUNT / example_counts
         self._epoch_counts = settings.epoch_count_max + is_drifted * extra_epoch_counts
         if settings.use_task_weights:
             self._drift_priorities[:] = np.where(is_drifted, _DRIFT_PRIORITY, 1)
 
-    def _compute_delta(self, state: _Round) -> FloatArray:
-        # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
-        # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
-        is_correct = self._policy.aggregation.weighting == "errors" and not state.counts[1].any()
-        if is_correct or state.trajectory.step_count == 0:
-            return np.zeros(self._model.parameter_count, np.float32)
-        return state.trajectory.compute_delta(self._optimizer.finish_update)
+
+def encode_delta(
+    model: Model, policy: Policy, record: TrainingRecord, delta: FloatArray | None
+) -> bytes:
+    """Encode an update with the policy's codec. A `delta` of `None` stands for zeros."""
+    if delta is None:
+        delta = np.zeros(model.parameter_count, np.float32)
+    bits = policy.codec.get_update_bits(model.trains_scales)
+    return encode_update(model, record, delta, bits if bits < FLOAT_BITS else None)

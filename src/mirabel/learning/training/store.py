@@ -37,6 +37,7 @@ _RESTYLING_ROW_COUNT_MAX = 64  # the statistics cover this many old and new rows
 class ExampleStore:
     """Keeps the newest examples in a ring, and for replay a history that is uniform in time.
 
+    An example that no counted update has used up stays recent until the ring replaces it.
     Each task enters the history at a bounded rate, so a surge cannot displace what came before it.
     The history's rows from before a task's drift are outdated: they are used only once restyled.
     """
@@ -69,15 +70,21 @@ class ExampleStore:
         self._onsets_s = np.full(model.task_count, -np.inf)  # by task: when it last drifted
         self._restylers: dict[int, Restyler] = {}  # by task, until it gets new examples
         self._magnitudes = np.zeros(capacity)  # of float inputs
+        self._positions = np.zeros(self._ring_capacity, np.int64)  # as in `UnusedLabels`
+        self.used_position = 0
 
-    def add_examples(self, examples: Examples, now_s: float) -> None:
+    def add_examples(
+        self, examples: Examples, now_s: float, positions: Array | None = None
+    ) -> None:
+        """Without `positions`, the examples are used up already."""
         for task_index in set(examples.task_indices.tolist()):
             self._restylers.pop(task_index, None)
-        self._drop_rows(self._times_s[: self._ring_capacity] <= now_s - self._settings.window_s)
+        self._drop_rows(~self._find_recent_ring_rows(now_s))
         newest = examples.select_rows(slice(-self._ring_capacity, None))
         slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
         self._ring_count += len(newest)
         self._write_rows(slots, newest, now_s)
+        self._positions[slots] = 0 if positions is None else positions[-self._ring_capacity :]
         has_history = self._settings.replay_fraction or self._settings.restyled_fraction
         if (has_history or self._groups_frames) and (rows := self._admit_rows(newest, now_s)):
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
@@ -108,7 +115,7 @@ class ExampleStore:
         return is_drifted
 
     def count_new_examples(self) -> Array:
-        """Return, by task, how many examples arrived within the window of the last addition."""
+        """Return, by task, how many examples were recent at the last addition."""
         ring = slice(self._ring_capacity)
         task_indices = self._task_indices[ring][self._times_s[ring] > -np.inf]
         return np.bincount(task_indices, minlength=self._task_count)
@@ -117,7 +124,7 @@ class ExampleStore:
         """A drifted task's examples stay recent for as long as the history keeps them."""
         settings, start = self._settings, self._ring_capacity
         start_s = now_s - settings.window_s
-        slots = np.flatnonzero(self._times_s[: min(self._ring_count, start)] > start_s)
+        slots = np.flatnonzero(self._find_recent_ring_rows(now_s))
         if not (is_drifted := self.find_drifted_tasks(now_s)).any():
             return slots
         is_kept = is_drifted[self._task_indices[start:]]
@@ -188,6 +195,12 @@ class ExampleStore:
         inputs = self._read_inputs(slots[first_indices[frames]])
         loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()
         return Batch(inputs, task_indices, labels[task_indices, frames[rows]], rows, loss_weights)
+
+    def _find_recent_ring_rows(self, now_s: float) -> Array:
+        times_s = self._times_s[: self._ring_capacity]
+        is_recent: Array = (self._positions > self.used_position) & (times_s > -np.inf)
+        is_recent |= times_s > now_s - self._settings.window_s
+        return is_recent
 
     def _read_inputs(self, slots: Array) -> Array:
         content = bytearray().join([self._inputs[slot] for slot in slots.tolist()])

@@ -20,17 +20,17 @@ class Trajectory:
         self._model = model
         self.base_weights = base_weights
         self._extrapolation = extrapolation
-        self._vector = model.flatten_parameters(base_weights)
-        self._mean = self._vector.copy() if extrapolation else self._vector
+        self.vector = model.flatten_parameters(base_weights)
+        self._mean = self.vector.copy() if extrapolation else self.vector
         self._shifts: Weights = {}
-        self.weights = model.replace_parameters(base_weights, self._vector)
+        self.weights = model.replace_parameters(base_weights, self.vector)
         self.step_count = 0
 
     def restart(self, shifts: Weights) -> None:
         """Discard the steps so far, and continue from the base plus `shifts`, by tensor."""
-        for name, tensor in self._model.view_parameters(self._vector).items():
+        for name, tensor in self._model.view_parameters(self.vector).items():
             tensor[...] = self.base_weights[name] + shifts.get(name, 0)
-        self._mean[:] = self._vector
+        self._mean[:] = self.vector
         self._shifts = shifts
         self.step_count = 0
 
@@ -40,16 +40,16 @@ class Trajectory:
         sample_count, remainder = divmod(self.step_count, _MEAN_INTERVAL_STEPS)
         if remainder or not self._extrapolation:
             return 0
-        self._mean -= self._vector
+        self._mean -= self.vector
         self._mean *= 1 - 1 / sample_count
-        self._mean += self._vector
+        self._mean += self.vector
         return 3 * len(self._mean)
 
     def compute_delta(self, finish_update: Callable[[Weights], None]) -> FloatArray:
         """`finish_update` is the optimiser's. It gets the progress of the steps alone."""
-        delta = self._vector - self._mean
+        delta = self.vector - self._mean
         delta *= self._extrapolation
-        delta += self._vector
+        delta += self.vector
         tensors = self._model.view_parameters(delta)
         for name, tensor in tensors.items():
             tensor -= self.base_weights[name]

@@ -5,10 +5,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
-from mirabel.learning.exchange.updates import replace_record
 from mirabel.learning.exchange.variants import STABLE
-from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
@@ -18,7 +18,7 @@ from mirabel.learning.training.adaptation import (
     HeadAdapter,
     can_adapt_heads,
 )
-from mirabel.learning.training.learner import LocalLearner, Step
+from mirabel.learning.training.learner import LocalLearner, Progress, Step
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import (
     LabelledRow,
@@ -57,33 +57,31 @@ class VariantLearner:
         self._adapter = HeadAdapter(model, costs) if is_adapting else None
         self._trial_rows = TrialRows()
         self._variant = STABLE
+        self._used_position = 0
         self._focus = TrainingFocus()
         self._label_fractions: tuple[float, ...] = ()
 
-    def start_round(self, base_weights: Weights, version: int, variant: int) -> None:
+    def start_round(
+        self, base_weights: Weights, version: int, variant: int, used_position: int | None = None
+    ) -> None:
         """Train the model that the box now serves. Call this again after a switch."""
-        self._variant = variant
-        self._learner.start_round(base_weights, version)
+        self._variant, self._used_position = variant, used_position or 0
+        self._learner.start_round(base_weights, version, used_position)
         if self._adapter is not None:
             self._adapter.start_model(base_weights, version, variant)
 
     def add_examples(
-        self, examples: Examples, now_s: float, *, is_counted: bool = True, last_round: int = 0
+        self, examples: Examples, now_s: float, positions: Array | None = None
     ) -> None:
-        """Without `is_counted`, the examples are only trained on, as in `LocalLearner`."""
-        model = self._model
-        if self._adapter is not None and is_counted:
+        """`positions` is as in `LocalLearner`."""
+        if self._adapter is not None and (positions is None or positions[-1] > self._used_position):
             self._adapter.add_examples(examples)
-        examples = examples.select_rows(model.can_train(examples.labels, examples.task_indices))
+        rows = self._model.can_train(examples.labels, examples.task_indices)
         if self._is_enabled:
-            self._trial_rows.add_examples(examples, now_s)
-        is_trained = ~np.isin(examples.task_indices, self._list_excluded_tasks())
-        self._learner.add_examples(
-            examples.select_rows(is_trained), now_s, is_counted=is_counted, last_round=last_round
-        )
-
-    def expire_counts(self, round_number: int) -> None:
-        self._learner.expire_counts(round_number)
+            self._trial_rows.add_examples(examples.select_rows(rows), now_s)
+        rows &= ~np.isin(examples.task_indices, self._list_excluded_tasks())
+        positions = None if positions is None else positions[rows]
+        self._learner.add_examples(examples.select_rows(rows), now_s, positions)
 
     def count_untrained_examples(self) -> None:
         """Keep the weight of a box that serving leaves no compute, or quiet boxes would take it."""
@@ -132,19 +130,24 @@ class VariantLearner:
         """Return the heads that the server should answer with, if they have changed."""
         return None if self._adapter is None else self._adapter.take_heads()
 
-    def build_update(self) -> bytes | None:
-        """Return `LocalLearner.build_update`, with the variant and its drift in the record."""
-        payload, task_count = self._learner.build_update(), self._model.task_count
-        if payload is None or not (self._learner.step_count or self._is_weighted_by_requests()):
+    def get_progress(self) -> Progress | None:
+        """Return `LocalLearner.get_progress`, with the variant and its drift in the record."""
+        progress, task_count = self._learner.get_progress(), self._model.task_count
+        if progress is None or not (self._learner.step_count or self._is_weighted_by_requests()):
             return None
         scores = self._focus.drift_scores
-        return replace_record(
-            payload,
+        record = replace(
+            progress.record,
             variant=self._variant,
             drift_scores=scores and (*scores, *[0] * task_count)[:task_count],
             variant_task_indices=self._focus.variant_task_indices,
             label_fractions=self._label_fractions,
         )
+        return progress._replace(record=record)
+
+    def build_update(self) -> bytes | None:
+        progress = self.get_progress()
+        return None if progress is None else self._learner.encode_progress(progress)
 
     def _is_weighted_by_requests(self) -> bool:
         """A drifted box's weight also depends on its steps; see `compute_score`."""

@@ -1,10 +1,8 @@
-"""See journal/bug-labels-before-first-directive.md."""
-
 import pytest
 from msgspec.structs import replace
 
 from mirabel.box.config import DeviceSettings
-from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
 from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.exchange.updates import inspect_update
 from tests.box import test_box_processes
@@ -42,4 +40,5 @@ async def test_labels_before_the_first_directive_count_after_a_second_restart(bo
     # The next boot must not count them again.
     outbox, reader = Outbox(box.config.data_dir), LabelLogReader(box.config.data_dir)
     outbox.read_upload()
-    assert sum(len(item.examples) for item in reader.read_records(outbox.label_log_end)) == 40
+    labels = outbox.load_label_range(LOG_POSITION_MAX)
+    assert sum(len(item.examples) for item in reader.read_records(labels.end)) == 40

@@ -1,0 +1,41 @@
+"""A label's position: an integer that orders the labels of the log, across restarts.
+
+A record's last label has the position of the record's end, and each label before it one less.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from mirabel.box.storage.label_log import LabelLogReader, LabelRecord, LogPosition, merge_records
+from mirabel.box.storage.task_history import TaskHistory
+from mirabel.learning.model.backbone import Array
+
+_SEGMENT_BYTES_MAX = 1 << 36
+
+
+def pack_position(position: LogPosition) -> int:
+    return position.segment_number * _SEGMENT_BYTES_MAX + position.offset
+
+
+def unpack_position(position: int) -> LogPosition:
+    return LogPosition(*divmod(position, _SEGMENT_BYTES_MAX))
+
+
+def read_labels(
+    reader: LabelLogReader, end: LogPosition, history: TaskHistory, version: int
+) -> Iterator[tuple[LabelRecord, Array]]:
+    """Yield the next labels before `end` that `version` may be trained on, and their positions."""
+    positions: list[int] = []
+
+    def select_records() -> Iterator[LabelRecord]:
+        for record in reader.read_records(end):
+            if examples := history.select_examples(record.examples, version):
+                stop = pack_position(reader.position) + 1
+                positions.extend(range(stop - len(examples), stop))
+                yield record._replace(examples=examples)
+
+    for record in merge_records(select_records()):
+        row_count = len(record.examples)
+        yield record, np.array(positions[:row_count], np.int64)
+        del positions[:row_count]
