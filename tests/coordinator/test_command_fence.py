@@ -2,13 +2,11 @@
 
 import asyncio
 
-import msgspec
 import pytest
 
 from mirabel.coordinator import round_timer
-from mirabel.coordinator.protocol import inventory, operations
+from mirabel.coordinator.protocol import operations
 from mirabel.coordinator.protocol.command_blobs import CommandBlobs
-from mirabel.coordinator.protocol.messages import Fence
 from mirabel.wire.operator import LEASE_BODY_PATH, LEASE_HEADER
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 
@@ -116,11 +114,3 @@ async def test_resume_does_not_restart_the_timeout(tmp_path, monkeypatch):
         async with asyncio.timeout(4.5):
             while not await asyncio.to_thread(replica.operator.list_manifests, 0):
                 await asyncio.sleep(0.05)
-
-
-async def test_fence_of_release_0_3_0_starts_no_close(tmp_path, monkeypatch):
-    def create_old_fence(round_number, _):
-        return msgspec.convert({"type": "Fence", "round": round_number}, Fence)
-
-    monkeypatch.setattr(inventory, "Fence", create_old_fence)
-    await test_slow_rollback_skips_the_open_round(tmp_path, monkeypatch, replica_count=1)

@@ -73,7 +73,6 @@ class BackupDownload:
             try:
                 return self._download_blob(key, LATER_LOSS_TIMEOUT_S if self._lost_keys else None)
             except OperationError as error:
-                # A replica that runs 0.3.0 has no error code for this.
                 if MISSING_BLOB_MESSAGE not in str(error):
                     raise
             self._refresh_index()

@@ -39,7 +39,7 @@ _REASONS = {
     "early_round": "the round ended early for a drift, and only boxes with a drift upload then",
     "byte_budget": "its byte budget did not cover the upload",
     "unfinished": _UNFINISHED,
-    "link_too_slow": _UNFINISHED,  # from a box that runs 0.2.0, which could not tell either
+    "link_too_slow": _UNFINISHED,  # in manifests of 0.2.0
 }
 # By the note of a counted update, or the reason of a rejected one; see docs/variants.md.
 _REMARKS = {

@@ -15,7 +15,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     head: Head | None
     remaining_s: float
     fenced_round: int
-    command_fenced_round: int = 0  # as in `Acceptor`; release 0.3.0 sends none
+    command_fenced_round: int = 0  # as in `Acceptor`
     command_fence_age_s: float = math.inf
     has_version_command: bool = False  # it receives or runs a `rollback`, `publish` or `promote`
     is_closing: bool
@@ -30,7 +30,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     is_receiving_updates: bool = False  # a peer is forwarding one to it
     uploading_peer_ids: tuple[str, ...] = ()  # its peers that accept uploads and have one in flight
     failure_age_s: float = math.inf  # since it last saw a replica or one of its own workers fail
-    cluster_id: str | None = None  # release 0.3.0 sends none
+    cluster_id: str | None = None
     unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `reports` to these peers
     forwarded_reports: tuple[Report, ...] = ()  # another replica's, which go no further
     arriving_box_ids: tuple[str, ...] = ()  # some whose bodies will arrive within the backlog limit

@@ -268,7 +268,7 @@ class Node:
         if is_reachable or not self._sends_heartbeats(peer_id):
             heartbeat = self._attach_reports(heartbeat, peer_id)
         if not is_reachable:
-            # That address may now belong to another cluster, and release 0.3.0 adopts any head.
+            # That address may now belong to another cluster.
             heartbeat = replace(heartbeat, head=None, guidance=None)
         reply = await self.peers.exchange_heartbeats(peer_id, heartbeat)
         self.monitor.observe_replica(peer_id, reply.status if reply else None)

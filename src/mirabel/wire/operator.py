@@ -100,7 +100,7 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     task_weights: dict[str, float] | None = None
     stored_models: tuple[str, ...] = ()  # digests of the models that are durable on this replica
     box_counts_by_version: dict[int, int] | None = None
-    software_version: str | None = None  # `None` from a replica that runs 0.1.0
+    software_version: str | None = None
     blocked_reason: str | None = None  # why no round can commit, as far as this replica can tell
     fault: str | None = None  # a failure of this replica's disk or of its link to the store
     warnings: tuple[str, ...] = ()  # such as a shared box id; rounds still commit

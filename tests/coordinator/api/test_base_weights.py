@@ -12,7 +12,6 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator import guidance
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
-from mirabel.coordinator.protocol import formats
 from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
@@ -153,8 +152,7 @@ async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monke
     await wait_until_async(has_short_lead)
 
 
-async def test_version_1_may_be_anchored_before_every_replica_has_started(replica, monkeypatch):
-    monkeypatch.setattr(formats.FormatRegister, "announce_support", lambda *_: asyncio.sleep(0))
+async def test_version_1_may_be_anchored(replica):
     await replica.stop_and_delete_data()
     replica.config.data_dir.mkdir()
     replica.config = replace(replica.config, initial_model_file=replica.layout.directory / "first")

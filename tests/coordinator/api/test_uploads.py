@@ -364,17 +364,14 @@ async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tl
         assert len((await replica.decide_round(1)).updates) == len(uploads)
 
 
-async def test_a_peer_may_forward_several_uploads_in_one_frame(replica):
-    uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(3)]
-    appends = [
-        Append(UploadEntry(1, item.box_id, item.digest, len(item.payload), b"")) for item in uploads
-    ]
-    frame = encode_frame_header(appends) + b"".join(item.payload for item in uploads)
+async def test_a_forwarded_upload_is_stored_only_if_it_is_intact(replica):
+    upload = replica.create_upload("box-a")
+    entry = UploadEntry(1, upload.box_id, upload.digest, len(upload.payload), b"")
+    frame = encode_frame_header([Append(entry)]) + upload.payload
     for body, expected in [(frame[:-4] + bytes(4), (400, "unknown")), (frame, (200, "stored"))]:
         status, _ = await replica.send_request("POST", APPEND_PATH, "peer", "replica", data=body)
-        for upload in uploads:
-            stored = await replica.create_client(upload.box_id).read_upload_status(upload)
-            assert (status, stored.state) == expected
+        stored = await replica.create_client(upload.box_id).read_upload_status(upload)
+        assert (status, stored.state) == expected
     await wait_until_async(lambda: not any((replica.config.data_dir / "spool").iterdir()))
 
 

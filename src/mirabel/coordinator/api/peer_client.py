@@ -215,7 +215,7 @@ class PeerClient:
 
         async def fetch_offset() -> int:
             offset = 0
-            with contextlib.suppress(UnavailableError):  # release 0.3.0 lacks this route
+            with contextlib.suppress(UnavailableError):  # the transfer then starts again
                 offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, digest, b"", int)
             return offset
 

@@ -45,7 +45,7 @@ class PeerRoutes:
         return [
             web.post(CALL_PATH, self._post_call),
             web.post(BLOB_OFFSET_PATH, self._post_blob_offset),
-            web.post(APPEND_PATH, self._post_appends),
+            web.post(APPEND_PATH, self._post_append),
             web.post(HEARTBEAT_PATH, self._post_heartbeat),
         ]
 
@@ -71,7 +71,7 @@ class PeerRoutes:
         offset = len(self._node.peers.partial_blobs.get_prefix(digest))
         return web.Response(body=encode_frame_header(offset))
 
-    async def _post_appends(self, request: web.Request) -> web.Response:
+    async def _post_append(self, request: web.Request) -> web.Response:
         await self._verify_replica(request)
         cancel_on_disconnect()  # only the sender's reservation bounds the payload's memory
         size = get_content_length(request, FRAME_BYTES_MAX)
@@ -80,9 +80,8 @@ class PeerRoutes:
         with self._node.ingest.spool.create_temporary_path() as path:
             with self._node.ingest.track_peer_transfer():
                 await self._node.frontend.save_body(request, path, 0, is_from_box=False)
-            appends = await asyncio.wrap_future(self._executor.submit(_read_appends, path, size))
-        results = await asyncio.gather(*(self._try_append(*item) for item in appends))
-        return web.Response(body=encode_frame_header(results))
+            upload = await asyncio.wrap_future(self._executor.submit(_read_append, path, size))
+        return web.Response(body=encode_frame_header([await self._try_append(*upload)]))
 
     async def _post_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat, _ = await self._read_frame(request, Heartbeat)
@@ -119,19 +118,16 @@ class PeerRoutes:
             await node.membership.verify_cluster(peer_id, headers.get(CLUSTER_HEADER))
 
 
-def _read_appends(path: Path, size: int) -> list[tuple[Append, Bytes]]:
-    """Return the verified uploads of a spooled frame. A peer that runs 0.2.0 sends several."""
+def _read_append(path: Path, size: int) -> tuple[Append, Bytes]:
+    """Return the verified upload of a spooled frame."""
     with path.open("rb", buffering=0) as file:
-        appends: list[Append] = decode_frame_header(file, list[Append])
+        append: Append = decode_frame_header(file, tuple[Append])[0]
         offset = file.tell()
-    if not appends or size - offset != sum(append.entry.size for append in appends):
-        raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entries")
-    payloads: list[Bytes] = []
-    for append in appends:
-        payloads.append(read_spooled(path, offset, append.entry.size))
-        _check_digest(payloads[-1], append.entry.digest)
-        offset += append.entry.size
-    return list(zip(appends, payloads, strict=True))
+    if size - offset != append.entry.size:
+        raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entry")
+    payload = read_spooled(path, offset, append.entry.size)
+    _check_digest(payload, append.entry.digest)
+    return append, payload
 
 
 def _check_digest(payload: Bytes, expected_digest: str) -> None:

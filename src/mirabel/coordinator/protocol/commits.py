@@ -10,10 +10,10 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.archive import Archive, NewBlobs
-from mirabel.coordinator.protocol.formats import ANNOUNCED_FORMATS, FormatRegister
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.protocol.records import (
+    NEWEST_FORMAT,
     Catalog,
     Head,
     StoredModel,
@@ -38,19 +38,10 @@ class Committer:
     view: HeadView
     archive: Archive
     history: ManifestHistory
-    formats: FormatRegister
     round_period_s: float
     get_unix_time: Callable[[], float]
     list_absences: ListAbsences
     count_boxes_by_variant: Callable[[], Mapping[int, int]]
-
-    async def upgrade_head(self, head: Head) -> Head:
-        """Return `head` in the newest format that every replica supports."""
-        for number in ANNOUNCED_FORMATS:
-            if number > head.format and not await self.formats.list_old_replicas(number):
-                return replace(head, format=number)
-        # Every release that can run beside this one supports format 3.
-        return replace(head, format=3) if head.format < 3 else head
 
     def describe_skip(
         self, head: Head, task_names: Sequence[str], digests: Mapping[str, str | None], reason: str
@@ -80,14 +71,14 @@ class Committer:
         keys = [
             blobs.add_blob("manifest", msgspec.json.encode(item), item.round) for item in manifests
         ]
-        catalog = replace(catalog, format=head.format)
         catalog = await self.history.compact_catalog(catalog, blobs, self.get_unix_time())
-        catalog = replace(catalog, manifests=(*catalog.manifests, *keys))
+        catalog = replace(catalog, format=NEWEST_FORMAT, manifests=(*catalog.manifests, *keys))
         catalog_key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
         await self.archive.replicate_blobs(blobs.contents)
         elapsed_s = asyncio.get_running_loop().time() - started_at
         successor = replace(
             head,
+            format=NEWEST_FORMAT,
             sequence=head.sequence + 1,
             round=last.round + 1,
             current=catalog.versions[-1],

@@ -19,7 +19,7 @@ from mirabel.coordinator.protocol.records import Catalog, Head, StoredHistory
 from mirabel.wire.manifest import Manifest
 
 PACKED_MANIFEST_COUNT = 32  # in one history; at least as many newer ones stay unpacked
-FORMAT_1_MANIFEST_COUNT = 720
+LOOSE_MANIFEST_COUNT_MAX = 720  # packing waits this long for a manifest that cannot be read
 
 
 class _History(Message, frozen=True, array_like=True):
@@ -79,15 +79,13 @@ class ManifestHistory:
 
     async def compact_catalog(self, catalog: Catalog, blobs: NewBlobs, now_s: float) -> Catalog:
         """Pack the oldest loose manifests into `blobs` when due, and drop expired ones."""
-        if catalog.format == 1:
-            return replace(catalog, manifests=catalog.manifests[-FORMAT_1_MANIFEST_COUNT:])
         histories, loose = list(catalog.histories), catalog.manifests
         if len(loose) >= 2 * PACKED_MANIFEST_COUNT:
             packed, loose = loose[:PACKED_MANIFEST_COUNT], loose[PACKED_MANIFEST_COUNT:]
             # A manifest of which no replica has a copy must not stop the rounds.
             results = await asyncio.gather(*map(self._archive.try_read_blob, packed))
             contents = {key.round: item for key, item in zip(packed, results, strict=True) if item}
-            if len(contents) < len(packed) and len(loose) < FORMAT_1_MANIFEST_COUNT:
+            if len(contents) < len(packed) and len(loose) < LOOSE_MANIFEST_COUNT_MAX:
                 return catalog
             key = blobs.add_blob("history", await asyncio.to_thread(encode_history, contents))
             last_content = contents.get(packed[-1].round, b"{}")

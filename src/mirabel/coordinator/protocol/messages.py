@@ -33,14 +33,13 @@ class Fence(Message, frozen=True, tag=True):
     """Take no more uploads for the round, then list the ones that are stored."""
 
     round: PositiveInt
-    # The sender will skip the round. Release 0.3.0 omits this, and its fence may be a command's.
-    is_from_command: bool = True
+    is_from_command: bool  # the sender will skip the round
 
 
 class SumTerm(Message, frozen=True, array_like=True):
     box_id: str
     digest: str
-    coefficients: tuple[float, ...]  # one; a closer that runs 0.2.0 may repeat it
+    coefficients: tuple[float]
 
 
 class Sum(Message, frozen=True, tag=True):
@@ -86,7 +85,7 @@ class Reply(Message, frozen=True, kw_only=True, omit_defaults=True):
     entries: tuple[UploadEntry, ...] = ()  # Fence and Recover
     presummed_box_ids: tuple[str, ...] = ()  # Fence; a hint for assigning the summation
     unreadable_box_ids: tuple[str, ...] = ()  # Sum
-    offset: NonNegativeInt = 0  # of the payload; release 0.3.0 always sends all of it
+    offset: NonNegativeInt = 0  # of the payload
     # The rest answers Recover.
     boot_id: str = ""  # random, since a replica answers before it has an incarnation
     ready: bool = True

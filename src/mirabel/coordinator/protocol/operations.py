@@ -25,6 +25,7 @@ from mirabel.coordinator.protocol.publishing import add_canary, merge_tasks, res
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import (
+    NEWEST_FORMAT,
     Architecture,
     Head,
     StoredModel,
@@ -146,7 +147,7 @@ class Operations:
                 raise InputError(f"the data has no label for any of the tasks {names}")
             blobs = command_blobs.start_attempt(head.round)
             catalog = replace(
-                catalog, format=head.format, gate_data=blobs.add_blob("dataset", content)
+                catalog, format=NEWEST_FORMAT, gate_data=blobs.add_blob("dataset", content)
             )
             key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
             await command_blobs.replicate_blobs(blobs)
@@ -339,7 +340,8 @@ class Operations:
             if not precondition.check_revision(head.command_count, head.last_command_id):
                 return
             counted = replace(
-                await self.committer.upgrade_head(head),
+                head,
+                format=NEWEST_FORMAT,
                 command_count=head.command_count + 1,
                 last_command_id=precondition.command_id,
                 remaining_s=self.committer.view.get_remaining_s(),

@@ -2,9 +2,8 @@
 
     Head ──▶ Catalog ──▶ manifests, models, deltas, each version's details and the gate's data
 
-Every blob that a head names is durable on a majority before the head is written. Format 1 is what
-release 0.1.0 reads and rewrites, so it has no variants, details, histories or gate data. Format 2
-is that of release 0.2.0, and has no anchored models or base files.
+Every blob that a head names is durable on a majority before the head is written. Each format only
+adds fields, so the older ones are read as they are, and the newest is written.
 """
 
 from typing import Literal, NamedTuple, Self
@@ -26,6 +25,7 @@ RETAINED_VERSION_COUNT = 32
 RETAINED_MULTIPLE_COUNT = 22  # together, one day of two-minute rounds
 
 Format = Literal[1, 2, 3]
+NEWEST_FORMAT: Format = 3
 Tasks = tuple[TaskSpec, ...] | None  # `None` stands for those of version 1
 
 
@@ -130,7 +130,7 @@ class Catalog(Message, frozen=True):
 
     versions: tuple[StoredVersion, ...]
     manifests: tuple[BlobKey, ...] = ()  # the newest ones
-    format: Format = 1
+    format: Format = NEWEST_FORMAT
     histories: tuple[StoredHistory, ...] = ()  # the earlier manifests
     gate_data: BlobKey | None = None  # replaces each replica's `validation_file`
     known_tasks: Tasks = None  # every task and class that a version has had
@@ -163,7 +163,7 @@ class Catalog(Message, frozen=True):
 class Head(Message, frozen=True, kw_only=True):
     """A commit, a skip or an operator's command is one compare-and-swap of this record."""
 
-    format: Format = 1
+    format: Format = NEWEST_FORMAT
     sequence: int  # increases with every change
     round: int  # the open round; all earlier ones are decided
     current: StoredVersion  # the open round's base

@@ -14,7 +14,6 @@ from mirabel.coordinator.protocol.aggregator import Aggregator
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.commits import Committer, ListAbsences
 from mirabel.coordinator.protocol.failures import FailureTracker
-from mirabel.coordinator.protocol.formats import FormatRegister
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.protocol.messages import Append, Peers, UnavailableError
@@ -101,7 +100,6 @@ class Replica:
             self.replicas, self.uploads, self.blobs, self.view, self._receipts
         )
         self._lost_uploads: set[tuple[int, str]] = set()  # each is a round and a box
-        self._formats = FormatRegister(environment.metadata, settings.replica_ids)
         self.versions = VersionReader(self.archive, aggregator)
         self.history = ManifestHistory(
             self.archive, settings.manifest_retention_s, settings.round_period_s
@@ -111,7 +109,6 @@ class Replica:
             view=self.view,
             archive=self.archive,
             history=self.history,
-            formats=self._formats,
             round_period_s=settings.round_period_s,
             get_unix_time=environment.get_unix_time,
             list_absences=environment.list_absences,
@@ -147,7 +144,6 @@ class Replica:
                     self.acceptor.observe_incarnations(incarnations)
                     incarnation = self._incarnation = incarnations[own_id]
                 if not self.acceptor.ready:
-                    await self._formats.announce_support(own_id, incarnation)
                     await self._read_head()
                     await self._recovery.recover_data(incarnation, disk_is_current())
                     await asyncio.to_thread(on_recovered)

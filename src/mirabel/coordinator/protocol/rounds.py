@@ -23,7 +23,6 @@ from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import (
     Architecture,
     Catalog,
-    Format,
     Head,
     StoredVersion,
     VersionDetails,
@@ -61,17 +60,12 @@ class Rounds:
         files = await asyncio.to_thread(self.aggregator.split_model, initial_model)
         model = store_model(blobs, files)
         current = StoredVersion(version=1, model=model.model, base=model.base)
-        head_format: Format = 1
         if anchoring := self.aggregator.read_architecture(files.content).anchoring:
             details = msgspec.json.encode(VersionDetails(anchoring=anchoring))
             current = replace(current, details=blobs.add_blob("details", details))
-            head_format = 3  # no older replica can have started with this `initial_model`
-        catalog = blobs.add_blob(
-            "catalog", msgspec.json.encode(Catalog((current,), format=head_format))
-        )
+        catalog = blobs.add_blob("catalog", msgspec.json.encode(Catalog((current,))))
         await self.committer.archive.replicate_blobs(blobs.contents)
         head = Head(
-            format=head_format,
             sequence=1,
             round=1,
             current=current,
@@ -88,7 +82,6 @@ class Rounds:
         head, revision = await self.committer.store.read_existing_head()
         if head != expected or head.frozen:
             return
-        head = await self.committer.upgrade_head(head)
         base = await self.versions.read_base(head)
         excluded_ids: list[str] = []
         while True:
