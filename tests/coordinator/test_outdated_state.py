@@ -12,7 +12,6 @@ from mirabel.coordinator.outdated_state import has_narrow_ranges, is_manifest_be
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.model.backbone import INT8_RANGES
-from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.spec import TaskSpec
 from tests.coordinator.api.test_publishing import label_random_inputs, run_command
 from tests.support.clusters import SMALL_SPEC
@@ -75,5 +74,5 @@ def test_files_of_a_release_are_recognized(release, expected):
             if member.name.endswith(".manifest"):
                 manifest_results.add(is_manifest_before_0_3_0(tar.extractfile(member).read()))
             elif member.name == "./int8.safetensors":
-                model_results.add(has_narrow_ranges(ModelFiles(tar.extractfile(member).read())))
+                model_results.add(has_narrow_ranges(tar.extractfile(member).read()))
     assert manifest_results == model_results == {expected}

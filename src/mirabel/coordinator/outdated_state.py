@@ -9,8 +9,8 @@ import msgspec
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.model.backbone import INT8_RANGES
-from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.model_files import decode_tensors
 from mirabel.learning.model.spec import TaskSpec
 
@@ -23,6 +23,7 @@ class OutdatedState:
         self._replica = replica
         self._first_tasks = first_tasks
         self._has_gate = has_gate
+        self._ranges_result = ("", False)  # with the digest of the file that was read
 
     async def follow_commands(self) -> None:
         """Update `warnings` forever. A round changes neither the gate's data nor INT8 ranges."""
@@ -42,13 +43,18 @@ class OutdatedState:
                 f"release 0.2.0 stored the gate's data, and may have read the class names of "
                 f"{', '.join(names)} as indices: run `mirabel gate-data` with the original file"
             )
-        files = await self._replica.versions.read_files(head.current)
-        if await asyncio.to_thread(has_narrow_ranges, files):
+        if await self._check_ranges(head.current.base or head.current.model):
             warnings.append(
                 "release 0.2.0 measured the model's INT8 ranges, which can saturate in other "
                 "light: run `mirabel export`, `fit --precision int8` and `publish`"
             )
         return tuple(warnings)
+
+    async def _check_ranges(self, key: BlobKey) -> bool:
+        if self._ranges_result[0] != key.digest:
+            content = await self._replica.archive.read_uncached_blob(key)
+            self._ranges_result = (key.digest, await asyncio.to_thread(has_narrow_ranges, content))
+        return self._ranges_result[1]
 
     async def _list_misread_tasks(self, head: Head) -> list[str]:
         catalog = await self._replica.archive.read_catalog(head)
@@ -75,6 +81,6 @@ def _is_numeric(task: TaskSpec) -> bool:
     )
 
 
-def has_narrow_ranges(files: ModelFiles) -> bool:
-    ranges = decode_tensors(files.base_content or files.content).get(INT8_RANGES)
+def has_narrow_ranges(content: bytes) -> bool:
+    ranges = decode_tensors(content).get(INT8_RANGES)
     return ranges is not None and b'"format_version":1}' in ranges.tobytes()
