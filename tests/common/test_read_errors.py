@@ -1,11 +1,14 @@
 """systemd restarts a node after an `OperationError`, and not after an `InputError`."""
 
+import errno
+import io
 from pathlib import Path
 
 import pytest
 
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.backup import BackupReader
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.fitting.checkpoints import read_checkpoint
 from mirabel.security.credentials import read_credential, read_secret
@@ -38,3 +41,18 @@ def test_only_an_io_error_is_transient(tmp_path, name):
     path.symlink_to(FAILING_FILE)
     with pytest.raises(OperationError, match="Input/output error"):
         READERS[name](path)
+
+
+@pytest.mark.parametrize("read", [read_dataset, lambda path: BackupReader(path, None)])
+def test_an_io_error_in_an_archive_is_not_taken_for_damage(tmp_path, monkeypatch, read):
+    class FailingFile(io.FileIO):
+        def read(self, *_):
+            raise OSError(errno.EIO, "Input/output error")
+
+    path = tmp_path / "file.npz"
+    path.write_bytes(bytes(100))
+    with pytest.raises(InputError):
+        read(path)
+    monkeypatch.setattr(io, "open", FailingFile)
+    with pytest.raises(OperationError, match="Input/output error"):
+        read(path)

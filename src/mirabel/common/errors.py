@@ -2,6 +2,7 @@
 
 import errno
 import ssl
+import zipfile
 
 # These say that a path, its permissions or its content is wrong. Any other may pass by itself.
 _PERMANENT_ERRNOS = (
@@ -27,10 +28,10 @@ class InputError(Exception):
 
 def create_read_error(cause: BaseException, message: str) -> InputError | OperationError:
     """Classify a failure to read a file. systemd restarts a node only after an `OperationError`."""
+    if isinstance(cause, zipfile.BadZipFile) and isinstance(cause.__context__, OSError):
+        cause = cause.__context__  # `ZipFile` reports a failed read as "not a zip file"
+        message = f"{message} ({cause.strerror})"
     # The `errno` of an `SSLError` is OpenSSL's code, and some decoders raise `OSError` with none.
-    is_system_error = isinstance(cause, OSError) and not isinstance(cause, ssl.SSLError)
-    is_transient = is_system_error and getattr(cause, "errno", None) not in (
-        None,
-        *_PERMANENT_ERRNOS,
-    )
-    return OperationError(message) if is_transient else InputError(message)
+    if isinstance(cause, OSError) and not isinstance(cause, ssl.SSLError) and cause.errno:
+        return InputError(message) if cause.errno in _PERMANENT_ERRNOS else OperationError(message)
+    return InputError(message)

@@ -15,7 +15,7 @@ from typing import BinaryIO, Literal, Self
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
 from mirabel.coordinator.access import GENERATIONS_PREFIX
@@ -79,7 +79,7 @@ class BackupReader:
             self._archive = zipfile.ZipFile(path)
             self.index = msgspec.json.decode(self._read_entry(INDEX_NAME), type=BackupIndex)
         except (OSError, zipfile.BadZipFile, msgspec.DecodeError) as error:
-            raise InputError(f"{path}: cannot read the backup: {error}") from None
+            raise create_read_error(error, f"{path}: cannot read the backup: {error}") from None
         fleet = config.fleet
         if (self.index.fleet_id, self.index.model) != (fleet.fleet_id, fleet.model):
             raise InputError(
@@ -112,7 +112,7 @@ class BackupReader:
             with self._archive.open(name) as entry:
                 return entry.read(ENTRY_BYTES_MAX)
         except (KeyError, OSError, EOFError, zipfile.BadZipFile, zlib.error) as error:
-            raise InputError(f"{self._path}: cannot read {name}: {error}") from None
+            raise create_read_error(error, f"{self._path}: cannot read {name}: {error}") from None
 
     def __enter__(self) -> Self:
         return self

@@ -14,7 +14,7 @@ from typing import BinaryIO, get_args
 import msgspec
 import numpy as np
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, IDENTIFIER_PATTERN
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import LabelledData
@@ -95,8 +95,10 @@ def _read_arrays(path: Path) -> dict[str, Array]:
     arrays: dict[str, Array] = {}
     try:
         archive = zipfile.ZipFile(path)
-    except (zipfile.BadZipFile, NotImplementedError, ValueError):
-        raise InputError("not a complete .npz archive; write it with numpy.savez") from None
+    except (zipfile.BadZipFile, NotImplementedError, ValueError) as error:
+        raise create_read_error(
+            error, "not a complete .npz archive; write it with numpy.savez"
+        ) from None
     with archive:
         if (size := sum(member.file_size for member in archive.infolist())) > DATASET_BYTES_MAX:
             raise InputError(f"{size} bytes uncompressed exceeds the limit of {DATASET_BYTES_MAX}")
