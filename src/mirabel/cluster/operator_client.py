@@ -5,7 +5,6 @@ import http.client
 import logging
 import math
 import queue
-import re
 import secrets
 import sys
 import threading
@@ -22,7 +21,6 @@ import msgspec
 
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.intents import Intent, IntentLog
-from mirabel.cluster.layout import FleetLayout
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
@@ -59,7 +57,6 @@ _HEDGE_DELAY_S = 0.1  # a read also goes to the next replica if no reply has beg
 _RETRY_INTERVAL_S = 0.2
 _READ_TIMEOUT_S = 3.0
 _RENEWAL_INTERVAL_S = 1.0
-_UNREPORTED_ID_COUNT_MAX = 20  # they must fit a request line
 _PART_BYTES_MIN, _PART_BYTES_MAX = 32 << 10, 32 << 20
 _PART_GROWTH_MAX = 4.0
 _PART_DURATION_S = 2.0  # in addition to the round trips
@@ -272,23 +269,10 @@ class OperatorClient:
         record_setting()
         return state
 
-    def roll_back(self, version: int, force: bool = False) -> FleetState:
-        path = f"/v1/admin/rollback/{version}?{self.create_model_query(force)}"
+    def roll_back(self, version: int) -> FleetState:
+        path = f"/v1/admin/rollback/{version}"
         reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
         return msgspec.json.decode(reply, type=FleetState)
-
-    def create_model_query(self, force: bool) -> str:
-        """Return the query of a command that replaces the stable model.
-
-        It names boxes that `init` created, which the replicas do not know until they report.
-        """
-        layout = FleetLayout(self.config_file.absolute().parent.parent)
-        names = (path.parent.name for path in layout.list_config_files("box"))
-        box_ids = {name for name in names if re.fullmatch("box-[0-9]+", name)}  # not a copy's
-        if force or not box_ids:
-            return urlencode({"force": str(force).lower()})
-        box_ids -= {box.id for box in self.list_boxes()}
-        return urlencode({"unreported": sorted(box_ids)[:_UNREPORTED_ID_COUNT_MAX]}, doseq=True)
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""

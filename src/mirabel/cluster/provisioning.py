@@ -141,7 +141,7 @@ class _Provisioner:
             initial_model_file=_MODEL_FILE,
             validation_file=_VALIDATION_FILE if plan.validation_file else None,
             start_frozen=plan.start_frozen,
-            start_with_small_steps=plan.starts_with_small_steps,
+            start_with_small_steps=plan.starts_with_small_steps or None,
             worker_count=plan.worker_count,
             replicas=self._list_replicas(),
             etcd=etcd if len(plan.coordinators) > 1 else None,

@@ -35,7 +35,7 @@ def publish_model(
         raise InputError(f"{path}: {error}") from None
     parse_tags([] if canary_tag is None else [canary_tag])
     print_step(f"Sending {len(content) / 1e6:.1f} MB, and measuring the model on the gate's data")
-    query = client.create_model_query(force)
+    query = f"force={str(force).lower()}"
     if canary_tag is not None:
         query += f"&{urlencode({'canary': canary_tag})}"
     reply = client.publish_content(content, query)
@@ -44,7 +44,7 @@ def publish_model(
 
 def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
     print_step("Measuring the canary on the gate's data")
-    path = f"/v1/admin/promote?{client.create_model_query(force)}"
+    path = f"/v1/admin/promote?force={str(force).lower()}"
     return msgspec.json.decode(
         client.send_with_failover("POST", path, None, REPLY_TIMEOUT_S), type=Publication
     )
@@ -63,7 +63,6 @@ def replace_gate_data(
         reads_only_known_tasks=True,
     )
     file_spec, data = read_dataset(path, options)
-    # A replica that runs 0.3.0 cannot read a task with no label.
     tasks = list_labelled_tasks(file_spec, data)
     data = align_labels(tasks, file_spec.tasks, data)
     content = bytes(encode_dataset(msgspec.structs.replace(file_spec, tasks=tasks), data))

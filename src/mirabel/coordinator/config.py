@@ -57,7 +57,7 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     validation_file: Path | None = None
     manifest_retention_days: PositiveFloat = 90.0
     start_frozen: bool = False  # applies only at bootstrap
-    start_with_small_steps: bool = False  # likewise; `mirabel small-steps` changes it later
+    start_with_small_steps: bool | None = None  # likewise; see `mirabel small-steps`
     # On storage that is never restored together with data_dir. It proves that data_dir is current,
     # so the replica restarts without hearing from its peers. Off by default because it needs a
     # second device and two more fsyncs per group commit; see journal/safe-rejoin.md.

@@ -122,7 +122,6 @@ async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(rep
     await read_directive(replica, "north-1")
     await run_command(replica, "tag", "north-1", "depot=north", "route=7")
     await run_command(replica, "enroll", "north-2", "--tag", "depot=north")
-    await read_directive(replica, "old-box", software_version=None)
 
     result = await run_command(replica, "publish", path, "--canary", "depot=north")
     assert (result["version"], result["variant"], result["tagged_box_count"]) == (2, 1, 2)
@@ -135,9 +134,7 @@ async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(rep
     manifest = await commit_updates(replica, create_three_updates(replica.model))
     assert manifest.variants[0].model_digest == result["digest"]
 
-    with pytest.raises(OperationError, match=r"0\.1\.0 cannot load: old-box"):
-        await run_command(replica, "promote")
-    assert (await run_command(replica, "promote", "--force"))["version"] == 4
+    assert (await run_command(replica, "promote"))["version"] == 4
     assert await replica.send_request("GET", route, "south-1", "box") == (200, path.read_bytes())
     manifest = await commit_updates(replica, create_three_updates(model))
     assert (manifest.version, manifest.variants, len(manifest.task_weights)) == (5, (), 3)
@@ -343,16 +340,6 @@ async def test_a_publish_that_outlasts_rounds_measures_its_model_once(replica, m
     await run_command(replica, "resume")
     assert (await run_command(replica, "publish", write_model(replica, "m")[1]))["version"] == 4
     assert len(calls) == 1
-
-
-async def test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force(replica):
-    await run_command(replica, "publish", write_model(replica, "wider", TaskSpec("doors", 2))[1])
-    await read_directive(replica, "old-box", software_version=None)
-    await run_command(replica, "rollback", 1)  # every release loads the tasks of version 1
-
-    with pytest.raises(OperationError, match=r"cannot load: old-box.*after a reboot"):
-        await run_command(replica, "rollback", 2)
-    assert (await run_command(replica, "rollback", 2, "--force"))["model"]["version"] == 4
 
 
 async def test_manifests_are_packed_and_expire_only_if_clock_and_count_agree(replica, monkeypatch):

@@ -120,15 +120,13 @@ def list_versions(
 @application.command("rollback", rich_help_panel=_PANEL)
 def roll_back(
     version: VersionArgument,
-    force: Annotated[
-        bool, typer.Option("--force", help="Although some boxes are too old to load VERSION.")
-    ] = False,
+    _force: Annotated[bool, typer.Option("--force", hidden=True)] = False,  # for older scripts
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Commit the weights of VERSION again, under a new and higher version."""
-    _print_fleet_state(create_operator_client(data_dir, config).roll_back(version, force), json)
+    _print_fleet_state(create_operator_client(data_dir, config).roll_back(version), json)
 
 
 @application.command("freeze", rich_help_panel=_PANEL)

@@ -7,7 +7,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Identifier, PositiveInt
+from mirabel.common.structs import PositiveInt
 from mirabel.coordinator.api.command_leases import read_command_body
 from mirabel.coordinator.api.replies import (
     create_command_reply,
@@ -16,17 +16,15 @@ from mirabel.coordinator.api.replies import (
     parse_precondition,
 )
 from mirabel.coordinator.commands import CommandRefusedError
-from mirabel.coordinator.mismatches import format_ids
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.operations import CheckChange, ModelChange
-from mirabel.coordinator.protocol.records import Architecture
+from mirabel.coordinator.protocol.operations import CheckChange
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     INT8_METADATA,
     decode_metadata,
-    describe_model,
 )
+from mirabel.learning.model.quality import Assessment
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import GateData, Publication
@@ -87,9 +85,7 @@ class PublishingRoutes:
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
-        await self._replica.operations.roll_back(
-            version, parse_precondition(request), self._create_check(request)
-        )
+        await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_gate_data(self, request: web.Request) -> web.Response:
@@ -132,72 +128,24 @@ class PublishingRoutes:
 
     def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
         is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
-        named_ids = {
-            parse_parameter("unreported", text, Identifier)
-            for text in request.query.getall("unreported", ())
-        }
-        return functools.partial(self._check_change, is_forced, allows_int8, named_ids)
-
-    def _check_change(
-        self, is_forced: bool, allows_int8: bool, named_ids: set[str], change: ModelChange
-    ) -> None:
-        """One refusal lists every cause, because `force` overrides them all."""
-        causes = list(change.defects)
-        if change.adopts_int8 and not allows_int8:
-            causes.append(
-                "the model is in INT8 and the stable model in float32 (choose either with "
-                "`mirabel fit --precision`)"
-            )
-        old_format, new_format = map(self._get_required_format, (change.old, change.new))
-        # A box that cannot load the stable model either is no worse off.
-        box_ids = self._list_boxes_below(new_format) - self._list_boxes_below(old_format)
-        if box_ids and change.canary_tag is None:
-            causes.append(
-                "the model has other tasks or classes than version 1, which a box that runs 0.1.0 "
-                "cannot load"
-                if new_format == 2
-                else "the model is anchored, which a box that runs 0.2.0 or older cannot load"
-            )
-            causes[-1] += (
-                f": {format_ids(sorted(box_ids))}. Upgrade or revoke them: they would stay on "
-                "their version, and after a reboot refuse every request unless they have a "
-                "version_floor_file"
-            )
-        unknown_ids = self._list_unreported_boxes(named_ids)
-        if unknown_ids and new_format > old_format and change.canary_tag is None:
-            causes.append(
-                "the model needs a newer release than the stable model, and some boxes have not "
-                f"reported theirs: {format_ids(unknown_ids)}"
-            )
-        if causes and not is_forced:
-            raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
-
-    def _get_required_format(self, architecture: Architecture) -> int:
-        if architecture.anchoring:
-            return 3
-        get_model = self._node.aggregator.get_model
-        first, tasks = (describe_model(get_model(item).spec) for item in (None, architecture.tasks))
-        return 1 if tasks == first else 2
-
-    def _list_boxes_below(self, model_format: int) -> set[str]:
-        """Return the boxes that have reported, are not revoked, and cannot load that format."""
-        node = self._node
-        revoked_ids = {box_id for box_id, entry in node.registry.entries.items() if entry.revoked}
-        return {
-            box_id
-            for box_id, record in node.monitor.telemetry.boxes.items()
-            if (record.report.model_format if record.report.software_version else 1) < model_format
-        } - revoked_ids
-
-    def _list_unreported_boxes(self, named_ids: set[str]) -> list[str]:
-        entries, records = self._node.registry.entries, self._node.monitor.telemetry.boxes
-        revoked_ids = {box_id for box_id, entry in entries.items() if entry.revoked}
-        return sorted((entries.keys() | named_ids) - records.keys() - revoked_ids)
+        return functools.partial(_check_assessment, is_forced, allows_int8)
 
     async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()
         catalog = await self._replica.archive.read_catalog(head)
         return self._node.aggregator.get_model(catalog.known_tasks).spec
+
+
+def _check_assessment(is_forced: bool, allows_int8: bool, assessment: Assessment) -> None:
+    """One refusal lists every cause, because `force` overrides them all."""
+    causes = list(assessment.defects)
+    if assessment.adopts_int8 and not allows_int8:
+        causes.append(
+            "the model is in INT8 and the stable model in float32 (choose either with "
+            "`mirabel fit --precision`)"
+        )
+    if causes and not is_forced:
+        raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
 
 
 def _parse_canary_tag(request: web.Request) -> str | None:

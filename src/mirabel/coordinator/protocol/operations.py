@@ -1,7 +1,7 @@
 """The operator's changes of the head. Each takes effect by one compare-and-swap."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -46,17 +46,7 @@ class UnknownVersionError(Exception):
     """The version was never committed, or it has been pruned."""
 
 
-class ModelChange(NamedTuple):
-    """What a command is about to give to boxes in place of the stable model."""
-
-    old: Architecture
-    new: Architecture
-    canary_tag: str | None = None
-    defects: Sequence[str] = ()  # these two are as in `Assessment`
-    adopts_int8: bool = False
-
-
-CheckChange = Callable[[ModelChange], None]  # may raise `CommandRefusedError`
+CheckChange = Callable[[Assessment], None]  # may raise `CommandRefusedError`
 
 
 class _Candidate(NamedTuple):
@@ -74,7 +64,7 @@ class _NewVersion(NamedTuple):
     canary_tag: str | None = None  # set if `candidate` becomes a canary
 
 
-def _allow_change(_: ModelChange) -> None:
+def _allow_change(_: Assessment) -> None:
     return
 
 
@@ -157,10 +147,7 @@ class Operations:
         return await count_labels(self.committer.view.get_head())
 
     async def roll_back(
-        self,
-        old_version: int,
-        precondition: Precondition = NO_PRECONDITION,
-        check_change: CheckChange = _allow_change,
+        self, old_version: int, precondition: Precondition = NO_PRECONDITION
     ) -> None:
         """Commit the models of `old_version` under a new version."""
         replicated_keys: set[BlobKey] = set()  # a transfer can outlast a round, and so an attempt
@@ -190,7 +177,7 @@ class Operations:
                 replace(details, table=table),
             )
 
-        await self._commit_version(precondition, check_change, plan_version)
+        await self._commit_version(precondition, _allow_change, plan_version)
 
     async def publish_model(
         self,
@@ -286,18 +273,9 @@ class Operations:
             catalog = await committer.archive.read_catalog(head)
             old = (await self.versions.read_details(head.current)).architecture
             new = await plan_version(head, blobs)
-            change = ModelChange(old, new.details.architecture)
             if candidate := new.candidate:
-                assessment = candidate.assessment
-                change = ModelChange(
-                    old,
-                    candidate.architecture,
-                    new.canary_tag,
-                    assessment.defects,
-                    assessment.adopts_int8,
-                )
+                check_change(candidate.assessment)
                 catalog = replace(catalog, known_tasks=candidate.known_tasks)
-            check_change(change)
             version = create_version(head, blobs, new.models, new.details)
             if new.canary_tag is None:  # a canary replaces no other box's model
                 version = replace(version, command_version=version.version)
