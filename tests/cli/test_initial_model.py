@@ -214,6 +214,16 @@ async def test_a_coordinator_with_a_name_listens_on_both_address_families(
                 assert connection.getpeername()[0] == address
 
 
+@pytest.mark.parametrize(("box_count", "is_shared"), [(0, False), (2, True), (3, False)])
+def test_only_one_or_two_boxes_share_small_steps(
+    tmp_path, dataset_file, model_file, box_count, is_shared
+):
+    options = ("--weights", model_file, "--dataset", dataset_file, "--boxes", box_count)
+    output, config = initialize_fleet(tmp_path, *options)
+    assert bool(config.start_with_small_steps) == is_shared
+    assert ("shares_small_steps is on" in output) == is_shared
+
+
 def test_a_coordinators_id_cannot_be_enrolled(tmp_path, dataset_file, model_file):
     initialize_fleet(tmp_path, "--weights", model_file, "--dataset", dataset_file)
     with pytest.raises(InputError, match="reserved for a coordinator"):

@@ -111,8 +111,12 @@ def revoke_and_check_id(client: OperatorClient, box_id: str) -> None:
 
     An unknown id is revoked anyway, because it may be a stolen box that has long been offline.
     """
-    is_known = _is_known_box(client, box_id)
-    client.revoke_box(box_id)
+    client.revoke_box(box_id)  # before any read, so that its intent is recorded in an outage
+    try:
+        is_known = _is_known_box(client, box_id)
+    except OperationError as error:
+        logger.warning("Cannot check whether a box has the id %s: %s", box_id, error)
+        return
     if not is_known:
         raise OperationError(f"revoked {box_id}, but {_UNKNOWN_BOX_MESSAGE}")
 

@@ -5,8 +5,7 @@ POST /v1/admin/publish?canary=KEY=VALUE      a model file -> Publication; `canar
 POST /v1/admin/promote                       Publication
 POST /v1/admin/gate-data[?new_tasks=true]    an .npz dataset -> GateData
 
-Publish, promote and rollback take `force=true`, and `unreported=BOX_ID` for each box that the
-replicas may not know. Revisions are as in `mirabel.wire.operator`.
+Publish and promote take `force=true`. Revisions are as in `mirabel.wire.operator`.
 """
 
 from mirabel.common.structs import Message

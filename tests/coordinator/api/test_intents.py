@@ -17,7 +17,7 @@ from tests.support.coordinators import restore_replica
 
 COMMANDS = {
     "revoke": ("revoke", "a"),
-    "enroll": ("enroll", "a"),
+    "enroll": ("enroll", "a", "--accept-small-steps"),
     "viewer": ("viewer-credential",),
     "operator": ("rotate", "operator"),
 }
@@ -143,7 +143,7 @@ async def test_restore_applies_only_a_revocation_that_reached_no_replica(
 ):
     await replica.stop()
     with pytest.raises(OperationError, match="no coordinator succeeded"):
-        await asyncio.to_thread(getattr(replica.operator, f"{action}_box"), "a")
+        await run_command(replica, *COMMANDS[action])
     await restore_backup(replica)
     assert await is_accepted(replica, credentials[action]) == (action == "enroll")
 
