@@ -3,12 +3,11 @@
 import numpy as np
 
 from mirabel.learning.exchange.sketches import SKETCH_BYTES
-from mirabel.learning.exchange.updates import decode_update, encode_update
 from mirabel.learning.variants.clustering import cluster_sketches
 from mirabel.learning.variants.lifecycle import record_rejections
-from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates, draw_vectors
+from tests.learning.test_closing import CLOSER, create_base, create_updates, draw_vectors
 from tests.support.known_issues import mark_known_issue
-from tests.support.learning import advance_version, close_round
+from tests.support.learning import close_round
 from tests.support.scheduling import DEADLINE_S, create_server, draw_arrivals
 
 
@@ -20,23 +19,6 @@ def test_busy_box_answers_clean_cameras_with_the_stable_model():
     arrivals = zip(arrivals_s, task_indices, strict=True)
     server.run_until(11, [(time_s, (index,), 1, DEADLINE_S) for time_s, index in arrivals])
     assert np.count_nonzero(task_indices[server.mixed]) == 0
-
-
-@mark_known_issue("a variant's step need only be finite")
-def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant():
-    base = create_base({"task_indices": (0, 1, 2)})
-    payloads = create_updates("member", 3, 1, scale=0.01)
-    record = decode_update(MODEL, payloads["member0"])[0]
-    step = np.zeros(MODEL.parameter_count, np.float32)
-    MODEL.view_parameters(step)["heads.weight"][:, 0] = 1  # favours the first class
-    harmful = {"member0": encode_update(MODEL, record, step)}
-    accuracies = []
-    for updates in (payloads, payloads | harmful):
-        version = base
-        for _ in range(10):
-            version = advance_version(version, close_round(CLOSER, version, updates))
-        accuracies.append(CLOSER.gate.create_reference(version.weights[1]).accuracies[0])
-    assert accuracies[1] > accuracies[0] - 0.05
 
 
 @mark_known_issue("boxes with a certain alarm found a variant together although they disagree")

@@ -320,7 +320,7 @@ def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(tasks, is_re
 def test_boxes_that_report_no_tasks_keep_those_of_their_variant(score):
     payloads = create_updates("left", 5, 1, score) | create_updates("right", 3, 1, score)
     result = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads)
-    assert [item.task_indices for item in result.table.variants] == [(2,), (2,)]
+    assert [item.task_indices for item in result.table.variants[:2]] == [(2,), (2,)]
 
 
 def test_a_variant_keeps_a_task_that_none_of_its_present_boxes_needs():
@@ -388,7 +388,7 @@ def test_one_member_adds_no_task_to_a_variant_and_at_most_its_share_to_the_error
     }
     changes = {"drift_scores": (0, 7, 0), "wrong_counts": (5000, 0, 0)}
     payloads["rain0"] = replace_record(payloads["rain0"], **changes)
-    [variant] = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads).table.variants
+    variant, _ = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads).table.variants
     assert (variant.task_indices, variant.error_rates) == ((2,), (0.05, 0, 0))
 
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.exchange.updates import decode_update, encode_update, scale_update
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -24,7 +25,7 @@ MODEL = load_small_model()
 
 
 class Fleet:
-    def __init__(self, box_count, overrides=None):
+    def __init__(self, box_count, overrides=None, label_noise=0.0):
         policy, weights = get_policy("dpp", overrides), train_small_model()
         self._closer = RoundCloser(MODEL, policy, create_data(300, 1))
         self._learners = [
@@ -32,16 +33,19 @@ class Fleet:
         ]
         self._selectors = [VariantSelector(MODEL.task_count) for _ in range(box_count)]
         self._now_s = 0.0
+        self._label_noise, self._random = label_noise, np.random.default_rng(0)
         self._served = [(0, 1)] * box_count  # each box's variant and version
         self.base = BaseVersion(1, self._closer.create_table(weights), {0: weights})
 
-    def run_round(self, distributions, mislabelling_index=None):
-        """`distributions` has each box's distribution for task 0."""
+    def run_round(self, distributions, mislabelling_index=None, alter_update=None):
+        """`distributions` has each box's distribution for task 0. `alter_update` is for box 0."""
         payloads = {}
         for index, distribution in enumerate(distributions):
             label_offset = int(index == mislabelling_index)
             if payload := self._train_box(index, distribution, label_offset):
                 payloads[f"box-{index}"] = payload
+        if alter_update and "box-0" in payloads:
+            payloads["box-0"] = alter_update(payloads["box-0"])
         self._now_s += 120
         self.result = close_round(self._closer, self.base, payloads)
         self.base = advance_version(self.base, self.result)
@@ -66,7 +70,8 @@ class Fleet:
         for now_s in self._now_s + np.arange(0, 120, 12):
             for task, class_count in enumerate(MODEL.class_counts):
                 data = create_data(12, [int(now_s), index, task], distribution * (task == 0))
-                labels = tuple((column + label_offset) % class_count for column in data.labels)
+                offsets = label_offset + (self._random.random(len(data)) < self._label_noise)
+                labels = tuple((column + offsets) % class_count for column in data.labels)
                 data = replace(data, labels=labels)
                 examples = serve_examples(MODEL, weights[variant], data, task, version, variant)
                 selector.observe_labels(examples, now_s)
@@ -120,3 +125,24 @@ def test_a_mislabelling_box_is_isolated_and_named():
         assert fleet.result.counted["box-0"].note == "isolated"
         errors = [fleet.measure_error(1, 0, task) for task in range(3)]
         assert np.subtract(errors, initial_errors).max() <= 0.01
+
+
+def favour_first_class(payload):
+    step = np.zeros(MODEL.parameter_count, np.float32)
+    MODEL.view_parameters(step)["heads.weight"][:, 0] = 1
+    return encode_update(MODEL, decode_update(MODEL, payload)[0], step)
+
+
+@pytest.mark.parametrize(
+    "alter_update",
+    [favour_first_class, lambda payload: scale_update(MODEL, payload, -10)],
+    ids=["biased", "reversed"],
+)
+def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant_for_long(alter_update):
+    fleet, errors = Fleet(4, label_noise=0.05), []  # a box with no wrong answer sends zeros
+    for index in range(10):
+        fleet.run_round([1] * 4, alter_update=alter_update if index >= 2 else None)
+        errors.append(max(fleet.measure_error(box_index, 1) for box_index in (1, 2, 3)))
+    assert sum(error > errors[1] + 0.05 for error in errors[2:]) <= 3
+    assert errors[-1] < errors[1] + 0.05
+    assert list(map(fleet.get_variant, (1, 2, 3))) == [1] * 3

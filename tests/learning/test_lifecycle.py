@@ -51,7 +51,7 @@ class Lifecycle(RuleBasedStateMachine):
         items = [create_summary(*group) for size, *group in groups for _ in range(size)]
         summaries = dict(zip(BOX_IDS, items, strict=False))
         updates = RoundUpdates(summaries, summaries.keys() - zero_ids)
-        routes, rejected = route_updates(self.table, self.version + 1, updates, can_fork=True)
+        routes, rejected, _ = route_updates(self.table, self.version + 1, updates, can_fork=True)
 
         routed = [box_id for route in routes.values() for box_id in route.box_ids]
         assert Counter([*routed, *rejected]) == Counter(summaries.keys())

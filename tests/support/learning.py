@@ -75,6 +75,7 @@ def advance_version(base, result):
     if result.skip_reason is not None:
         return base
     model, weights = load_small_model(), dict(base.weights)
+    weights |= {variant: base.weights[source] for variant, source in result.copies.items()}
     for variant, (model_bytes, delta_bytes, parent) in result.models.items():
         if delta_bytes is not None:
             parent_bytes = model.serialize(base.weights[parent])

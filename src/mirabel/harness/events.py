@@ -193,7 +193,7 @@ class DiskHang(NodeEvent, frozen=True, kw_only=True, tag="disk_hang"):
 
 
 class BadUpdate(BoxEvent, frozen=True, kw_only=True, tag="bad_update"):
-    mode: Literal["nan", "scaled", "duplicate", "mislabel"]
+    mode: Literal["nan", "scaled", "reversed", "duplicate", "mislabel"]
 
 
 Event = (

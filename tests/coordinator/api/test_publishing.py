@@ -318,7 +318,8 @@ async def test_a_variant_forks_only_at_a_box_s_third_update_with_no_step(
     *earlier, last = [
         await commit_updates(replica, dict.fromkeys(box_ids, payload)) for box_ids in uploader_ids
     ]
-    assert {len(manifest.variants) for manifest in earlier} == {1}
+    variants = [item for manifest in earlier for item in manifest.variants]
+    assert {item.checkpoint_of or item.variant for item in variants} == {1}
     assert [item.variant for item in last.updates] == expected_variants
 
 

@@ -44,8 +44,8 @@ def add_canary(table: VariantTable, tag: str, version: int) -> tuple[int, Varian
 
     def rank_number(number: int) -> tuple[bool, bool, int, int]:
         item = variants.get(number)
-        if item is None:
-            return True, False, 0, 0
+        if item is None or item.checkpoint:
+            return True, False, int(item is not None), 0
         return item.canary_tag is None, True, item.trained_version, item.contributor_count
 
     number = min(range(1, VARIANT_COUNT_MAX + 1), key=rank_number)

@@ -47,6 +47,7 @@ class StoredVariant(StoredModel, frozen=True, kw_only=True):
     variant: int
     created_version: int
     canary_tag: str | None = None
+    checkpoint_of: int | None = None
 
     @property
     def pointer(self) -> VariantPointer:
@@ -56,6 +57,7 @@ class StoredVariant(StoredModel, frozen=True, kw_only=True):
             self.model.digest,
             self.delta_base_digest,
             canary=self.canary_tag is not None,
+            checkpoint_of=self.checkpoint_of,
         )
 
 
@@ -98,6 +100,7 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
                 created_version=item.created_version,
                 model_digest=item.model.digest,
                 canary_tag=item.canary_tag,
+                checkpoint_of=item.checkpoint_of,
             )
             for item in self.variants
         )

@@ -11,7 +11,7 @@ from mirabel.learning.exchange.updates import TrainingRecord, encode_update, sca
 from mirabel.learning.model.model import Model
 from mirabel.wire.boxes import Directive
 
-_UPDATE_FACTORS = {"nan": math.nan, "scaled": 1000.0}
+_UPDATE_FACTORS = {"nan": math.nan, "scaled": 1000.0, "reversed": -10.0}
 _DUPLICATES_PER_COORDINATOR = 3
 
 

@@ -31,6 +31,12 @@ from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
+from mirabel.learning.variants.checkpoints import (
+    ErrorEstimate,
+    VariantStep,
+    advance_checkpoints,
+    estimate_error,
+)
 from mirabel.learning.variants.lifecycle import (
     RejectedVersions,
     RoundUpdates,
@@ -67,6 +73,8 @@ class TargetPlan(Message, frozen=True):
     effective_count: float = 1.0
     dominant_box_id: str | None = None
     entry: Variant | None = None  # as in `Route`
+    parent_error: ErrorEstimate | None = None  # these two are as in `VariantStep`
+    suspect_box_id: str | None = None
 
 
 class RoundPlan(Message, frozen=True):
@@ -75,6 +83,8 @@ class RoundPlan(Message, frozen=True):
     rejected: dict[str, str]
     has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
     stepless_box_ids: frozenset[str] = frozenset()  # serving left them no compute
+    restored: dict[int, Variant] = {}  # noqa: RUF012 (as in `Routing`; msgspec copies it)
+    used_numbers: frozenset[int] = frozenset()  # of the models that boxes will stay on
 
 
 class NewModel(NamedTuple):
@@ -94,6 +104,8 @@ class RoundResult:
     rejected: dict[str, str] = field(default_factory=dict)
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
     stepless_box_ids: frozenset[str] = frozenset()  # as in `RoundPlan`
+    # By variant: the model of the base version that it takes unchanged.
+    copies: dict[int, int] = field(default_factory=dict)
 
 
 class RoundCloser:
@@ -136,6 +148,10 @@ class RoundCloser:
         )
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
+        used_numbers = {item.record.variant for item in summaries.values()}
+        used_numbers |= {number for number, count in base.serving_counts.items() if count}
+        used_numbers -= routing.restored.keys()
+        plan = replace(plan, restored=routing.restored, used_numbers=frozenset(used_numbers))
         for variant, route in routing.routes.items():
             try:
                 self._add_target(plan, base, variant, route, summaries)
@@ -168,8 +184,10 @@ class RoundCloser:
         box_ids = {key for variant in models for key in plan.targets[variant].coefficients}
         if box_ids <= plan.stepless_box_ids and not any(totals[key].any() for key in models):
             refusals, models = refusals | dict.fromkeys(models, "no_compute"), {}
-        counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
-        if not models:
+        counted, rejected = _divide_updates(
+            plan, refusals, is_skipped=not (models or plan.restored)
+        )
+        if not (models or plan.restored):
             reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
             return RoundResult(
                 base.table,
@@ -180,10 +198,10 @@ class RoundCloser:
                 accuracies,
                 plan.stepless_box_ids,
             )
-        parents = [item.parent for item in models.values()]
-        table = VariantTable(advance_variants(base.table.variants, entries, parents), reference)
+        variants, copies = _advance_table(base, plan, entries, models)
+        table = VariantTable(variants, reference)
         return RoundResult(
-            table, None, models, counted, rejected, accuracies, plan.stepless_box_ids
+            table, None, models, counted, rejected, accuracies, plan.stepless_box_ids, copies
         )
 
     def _add_target(
@@ -203,8 +221,15 @@ class RoundCloser:
         longest = max(lengths, key=lengths.__getitem__)
         energy = sum(length**2 for length in lengths.values())
         dominant_id = longest if 2 * lengths[longest] ** 2 > energy else None
+        records = [summary.record for summary in summaries.values()]
         plan.targets[variant] = TargetPlan(
-            route.parent, coefficients, weighting.effective_count, dominant_id, route.entry
+            route.parent,
+            coefficients,
+            weighting.effective_count,
+            dominant_id,
+            route.entry,
+            estimate_error(records, route.entry.task_indices) if route.entry else None,
+            None if weighting.outlier_index is None else route.box_ids[weighting.outlier_index],
         )
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
@@ -251,6 +276,32 @@ class RoundCloser:
             limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
             verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
         return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict
+
+
+def _advance_table(
+    base: BaseVersion, plan: RoundPlan, entries: list[Variant], models: Mapping[int, NewModel]
+) -> tuple[tuple[Variant, ...], dict[int, int]]:
+    """Return the next version's variants and `RoundResult.copies`. `entries` describe `models`."""
+    version, parents = base.version + 1, [item.parent for item in models.values()]
+    old = {item.variant: item for item in base.table.variants}
+    kept = [item for number, item in old.items() if number not in plan.restored]
+    parents = [number for number in parents if number not in plan.restored]
+    new = advance_variants(kept, [*plan.restored.values(), *entries], parents)
+    steps = {
+        entry.variant: VariantStep(
+            target.parent, target.coefficients, target.parent_error, target.suspect_box_id
+        )
+        for entry in entries
+        if entry.contributor_count > 1 and entry.created_version < version
+        for target in [plan.targets[entry.variant]]
+    }
+    variants, copies = advance_checkpoints(
+        old, {item.variant: item for item in new}, steps, plan.used_numbers, version
+    )
+    copies |= {
+        item.variant: key for key, item in plan.restored.items() if item.variant not in models
+    }
+    return variants, copies
 
 
 def _divide_updates(

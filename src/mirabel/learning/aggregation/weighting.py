@@ -28,6 +28,8 @@ ENERGY_RATIO_MAX = 2.0
 # Added to the squared error rate, so that labels with no wrong answer have some weight.
 _LABEL_SCORE_MIN = 0.02
 _LABEL_FRACTION_MIN = 1e-3
+# An outlier's claimed weight times one of its norms is over this multiple of any other update's.
+_OUTLIER_RATIO_MIN = 2.0
 # Honest boxes are clipped a little now and then. Below this factor, the manifest says so.
 _NOTED_FACTOR_MAX = 0.5
 
@@ -39,6 +41,7 @@ class Weighting(NamedTuple):
     coefficients: Array
     notes: list[str | None]
     effective_count: float  # this many equal updates would leave the same noise
+    outlier_index: int | None  # of an update that claimed far more of the step than any other
 
 
 def compute_score(policy: Policy, record: TrainingRecord) -> float:
@@ -94,7 +97,10 @@ def weight_updates(
                 notes[index] = note
     shares = _normalize_sum(coefficients * norms)
     effective_count = 1 / float(shares @ shares) if shares.any() else 1.0
-    return Weighting(weights, coefficients, notes, effective_count)
+    # The heads have a small part of an honest update's norm, and set the answers directly.
+    head_norms = np.array([summary.head_norm for summary in summaries])
+    outlier_index = _find_outlier(scores * np.array([norms, head_norms, others]))
+    return Weighting(weights, coefficients, notes, effective_count, outlier_index)
 
 
 def average_task_weights(
@@ -115,6 +121,15 @@ def _fill_label_fractions(records: list[TrainingRecord]) -> list[TrainingRecord]
         item if len(item.label_fractions) == len(median) else replace(item, label_fractions=median)
         for item in records
     ]
+
+
+def _find_outlier(claims: Array) -> int | None:
+    """Return the column that most exceeds all others in one row of `claims`, if it is by far."""
+    if claims.shape[1] < 2:
+        return None
+    runner_ups, largest = np.sort(claims)[:, -2:].T
+    ratios = np.divide(largest, runner_ups, out=np.zeros(len(claims)), where=runner_ups > 0)
+    return int(claims[ratios.argmax()].argmax()) if ratios.max() > _OUTLIER_RATIO_MIN else None
 
 
 def _normalize_sum(values: Array) -> Array:

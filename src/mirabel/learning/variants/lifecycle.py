@@ -20,6 +20,7 @@ from mirabel.learning.exchange.variants import (
     Variant,
     VariantTable,
 )
+from mirabel.learning.variants.checkpoints import find_returns, restore_entry
 from mirabel.learning.variants.clustering import cluster_sketches, find_agreeing_rows
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
@@ -52,6 +53,8 @@ class Routing(NamedTuple):
 
     routes: dict[int, Route]  # by the number of the model in the next version
     rejected: dict[str, str]
+    # By the number of a checkpoint that replaces its variant's model: that variant, before a step.
+    restored: dict[int, Variant]
 
 
 class _Group(NamedTuple):
@@ -78,6 +81,13 @@ def route_updates(
     # Few boxes upload in an early round, so updates alone do not show that a variant is in use.
     absent = Counter(updates.serving_counts) - Counter({n: len(ids) for n, ids in members.items()})
     groups = {number: _Group(number, ids, False, absent[number]) for number, ids in members.items()}
+    returns = find_returns(variants, members)
+    for number, saved in returns.items():
+        variants[number] = restore_entry(variants[number], variants[saved], members[saved])
+        rejected |= dict.fromkeys(members[number], "variant_restored")
+        absent_count = absent[number] + absent[saved] + len(members[number])
+        groups[number] = _Group(saved, members[saved], False, absent_count)
+        groups[saved] = _Group(saved, [])
     forks = []
     for number in (STABLE, *variants) if can_fork else ():
         variant = variants.get(number)
@@ -98,14 +108,20 @@ def route_updates(
                 entry = _create_entry(number, version, contributor_ids)
             else:
                 entry = _update_entry(variants[number], version, contributor_ids, records)
+                if number in returns:
+                    entry = replace(entry, assigned_box_ids=frozenset(group.box_ids))
             parent_tasks = () if group.parent == STABLE else variants[group.parent].task_indices
+            if group.is_new and group.parent != STABLE:
+                excluded_ids = variants[group.parent].excluded_box_ids
+                entry = replace(entry, excluded_box_ids=excluded_ids)
             entry = _add_drifted_tasks(entry, records, parent_tasks)
         is_public = entry is None or entry.private_box_ids is None
         if is_public and _is_private_step(contributor_ids, updates):
             rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
         elif group.box_ids:
             routes[number] = Route(group.parent, group.box_ids, entry)
-    return Routing(routes, rejected)
+    restored = {saved: variants[key] for key, saved in returns.items() if not groups[key].is_new}
+    return Routing(routes, rejected, restored)
 
 
 def advance_variants(
@@ -175,7 +191,8 @@ def _fork_stalled_group(
         )
     # A commit of zero updates resets `version_gap`. After a step of enough contributors, a low
     # serving count may only mean that a box is restarting, and a fork cannot be undone.
-    if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+    # The first boxes on a checkpoint wait for the others to try it.
+    if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN and variant.checkpoint is None:
         is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
     if not (is_stalled and _is_private_step(box_ids, updates)):
         return []
@@ -198,13 +215,18 @@ def _assign_number(
 
     def rank_number(number: int) -> tuple[int, bool, int]:
         item = variants.get(number)
-        is_public = item is not None and item.private_box_ids is None
-        return count_boxes(number), is_public, item.trained_version if item else 0
+        if item is None or item.checkpoint:
+            return count_boxes(number), False, int(item is not None)
+        return count_boxes(number), item.private_box_ids is None, item.trained_version
 
     kept = {number for number, item in variants.items() if item.canary_tag is not None}
     if fork.is_continuation:
         # Boxes that return to a drift one at a time would otherwise evict every unused variant.
-        public = {number for number, item in variants.items() if item.private_box_ids is None}
+        public = {
+            number
+            for number, item in variants.items()
+            if item.private_box_ids is None and item.checkpoint is None
+        }
         kept |= public if len(public) < len(variants) else {fork.parent}
     number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - kept, key=rank_number)
     if count_boxes(number) < (1 if fork.is_continuation else len(fork.box_ids)):
@@ -240,7 +262,9 @@ def _update_entry(
     counts = np.ma.masked_equal([record.example_counts for record in records], 0)
     rates = np.minimum([record.wrong_counts for record in records] / counts, 1).mean(axis=0)
     entry = replace(entry, trained_version=version, contributor_count=len(contributor_ids))
-    return replace(entry, error_rates=tuple(rates.round(3).tolist()), assigned_box_ids=frozenset())
+    error_rates = tuple(rates.round(3).tolist())
+    # A checkpoint that a minority of the boxes trains becomes their own variant.
+    return replace(entry, error_rates=error_rates, assigned_box_ids=frozenset(), checkpoint=None)
 
 
 def _add_drifted_tasks(
