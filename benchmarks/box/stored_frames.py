@@ -1,6 +1,6 @@
 """What stored frames cost: python -m benchmarks.box.stored_frames DIRECTORY
 
-It times the store alone when it is small and when it is full of ids, and then a real server's
+It times the store alone when it is small and when it is full of small frames, and then a real server's
 requests and labels with and without it.
 """
 
@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from mirabel.box.storage.frames import FrameSettings, FrameStore
+from mirabel.box.storage.label_tokens import hash_token
 from mirabel.box.storage.recent_answers import AnsweredRequest
 from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import SPEC, encode_inference, encode_request, run_server_process
@@ -27,16 +28,20 @@ def time_call(function, *arguments):
     return result, 1000 * (time.perf_counter() - started_at_s)
 
 
-def measure_store(directory, id_count):
-    settings = FrameSettings()
-    requests = (AnsweredRequest(str(i), (0, 1, 2), b"", [0] * 3, 1, 0) for i in range(id_count))
+def measure_store(directory, frame_count):
+    settings = FrameSettings(write_bytes_per_s_max=1 << 30)
+    requests = (
+        AnsweredRequest(b"%d" % index, "frame", False, (0, 1, 2), b"\0", [0] * 3, 1, 0)
+        for index in range(frame_count)
+    )
     _, add_ms = time_call(FrameStore(directory, settings, 1).add_requests, requests)
     store, open_ms = time_call(FrameStore, directory, settings, 1)
-    _, one_ms = time_call(store.find_answers, ["5"])
-    _, many_ms = time_call(store.find_answers, list(map(str, range(256))))
+    hashes = [hash_token(b"%d" % index) for index in range(256)]
+    _, one_ms = time_call(store.find_answers, hashes[:1])
+    _, many_ms = time_call(store.find_answers, hashes)
     print(
-        f"{id_count:9,} ids of 3 tasks: {1000 * add_ms / id_count:.0f} us per id, open "
-        f"{open_ms:.0f} ms, find 1 id {one_ms:.1f} ms, find 256 ids {many_ms:.0f} ms"
+        f"{frame_count:9,} frames of 3 tasks: {1000 * add_ms / frame_count:.0f} us per frame, open "
+        f"{open_ms:.0f} ms, find 1 token {one_ms:.1f} ms, find 256 tokens {many_ms:.0f} ms"
     )
 
 
@@ -46,12 +51,14 @@ def measure_server(directory, options):
         np.zeros((1, *SHAPE), "u1"),
     )
     with run_server_process(directory, spec=spec, **options) as server:
-        client, latencies_ms = server.connect(), []
+        client, latencies_ms, tokens = server.connect(), [], []
         for index in range(REQUEST_COUNT):
             request = encode_inference(frame, id=str(index))
-            latencies_ms.append(time_call(client.send_request, request)[1])
+            reply, latency_ms = time_call(client.send_request, request)
+            latencies_ms.append(latency_ms)
+            tokens.append(reply.document["parameters"]["label_token"])
             time.sleep(1 / RATE_PER_S)
-        body = {"labels": [{"id": str(index), "label": 0} for index in range(REQUEST_COUNT)]}
+        body = {"labels": [{"token": token, "label": 0} for token in tokens]}
         reply, labels_ms = time_call(client.send_request, encode_request("/v1/labels", body))
     median_ms, tail_ms = np.percentile(latencies_ms, [50, 99])
     print(

@@ -131,16 +131,29 @@ def test_frames_expire_also_if_the_clock_restarts_at_1970(tmp_path, wall_step_s)
     assert count_file_bytes(tmp_path) == 0
 
 
-def test_boot_at_1970_whose_clock_is_then_set_does_not_expire_the_frames(tmp_path):
+@pytest.mark.parametrize("is_set_before_reboot", [True, False])
+def test_boot_at_1970_does_not_expire_the_frames(tmp_path, is_set_before_reboot):
     clock = Clock()
     open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
     clock.wall_s = 0.0
     store = open_store(tmp_path, clock, expiry_s=7200)
     store.add_requests([create_request(1)])
     clock.wall_s = 1e9 + 3600
-    store.delete_expired()
+    if is_set_before_reboot:
+        store.delete_expired()
     for expected in ([0, 1], [1], []):
         assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 2) == expected
+        clock.advance(3600)
+
+
+@pytest.mark.parametrize("unset_time_s", [10.0, 946_684_800.0], ids=["1970", "2000"])
+def test_frames_of_a_boot_with_an_unset_clock_expire_with_the_next_boot(tmp_path, unset_time_s):
+    clock = Clock()
+    clock.wall_s = unset_time_s
+    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
+    clock.wall_s = 2e9
+    for expected in ([0], [0], []):
+        assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 1) == expected
         clock.advance(3600)
 
 

@@ -27,6 +27,7 @@ FORMAT_1_INDEX_SUFFIX = ".index"
 # Against `bytes_max` a record counts as this much, which bounds the memory of `Segment.hashes`.
 RECORD_CHARGE_BYTES = 256
 
+_SET_CLOCK_MIN_S = 978_307_200.0  # the year 2001; a clock that was never set starts in 1970 or 2000
 _HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the first record
 _RECORD, _FORMAT_1_RECORD = struct.Struct("<QBbHqqqIQ"), struct.Struct("<QBbHqqqI")
 _FORMATS = {INDEX_SUFFIX: (4, _RECORD), FORMAT_1_INDEX_SUFFIX: (1, _FORMAT_1_RECORD)}
@@ -75,6 +76,11 @@ class Segment:
     def started_at_uptime_s(self) -> float:
         return int(self.index_path.stem) / 1000
 
+    @property
+    def uses_wall_clock(self) -> bool:
+        """Return False if the segment's age is known only from the uptime."""
+        return self.is_from_earlier_boot and self.started_at_s >= _SET_CLOCK_MIN_S
+
     def count_bytes(self) -> int:
         return self.data_bytes + RECORD_CHARGE_BYTES * self.record_count
 
@@ -106,8 +112,8 @@ class Segment:
         return len(data) + len(index)
 
     def write_header(self) -> None:
-        self.needs_sync = True
-        _write_at(self.index_path, 0, _HEADER.pack(_FORMATS[INDEX_SUFFIX][0], self.started_at_s))
+        self.needs_sync, (version, _) = True, _FORMATS[self.index_path.suffix]
+        _write_at(self.index_path, 0, _HEADER.pack(version, self.started_at_s))
 
     def sync_files(self) -> None:
         """After a failure this writes the records again, since Linux has dropped them."""

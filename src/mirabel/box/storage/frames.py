@@ -227,7 +227,7 @@ class FrameStore:
 
     def _get_age_s(self, segment: Segment) -> float:
         uptime_age_s = round(self._read_uptime() - segment.started_at_uptime_s, 3)
-        if not segment.is_from_earlier_boot:
+        if not segment.uses_wall_clock:
             return uptime_age_s
         return max(uptime_age_s, self._read_wall_clock() - segment.started_at_s)
 
@@ -235,11 +235,11 @@ class FrameStore:
         return self._get_age_s(segment) >= self._settings.expiry_s
 
     def _follow_wall_clock(self) -> None:
-        """When the clock is set, correct the times that this boot wrote before."""
+        """When the clock is set, correct the times that this boot or an unset clock wrote."""
         offset_s = self._read_wall_clock() - self._read_uptime()
-        for segment in reversed(self._segments):
-            if segment.is_from_earlier_boot:
-                break
+        for segment in self._segments:
+            if segment.uses_wall_clock or not segment.is_loaded:
+                continue
             started_at_s = segment.started_at_uptime_s + offset_s
             if abs(started_at_s - segment.started_at_s) >= _CLOCK_STEP_MIN_S:
                 segment.started_at_s = started_at_s
