@@ -1,6 +1,6 @@
 """What stored frames cost: python -m benchmarks.box.stored_frames DIRECTORY
 
-It times the store alone when it is small and when it is full of small frames, and then a real server's
+It times the store alone when it is nearly empty and when it is full, and then a real server's
 requests and labels with and without it.
 """
 

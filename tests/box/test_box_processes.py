@@ -248,12 +248,15 @@ async def test_published_task_is_served_and_trained_until_a_rollback(box, fleet)
     response = await box.session.post(path, json=body)
     assert response.status == 200
     await box.post_label(await response.json(content_type=None), [300] * 20)
+    assert not fleet.reports[-1].refuses_label_ids
+    await box.session.post("/v1/labels", json={"labels": [{"id": "new", "label": [1] * 20}]})
     assert (await collect_update(fleet, larger)).example_counts == (0, 0, 0, 20)
 
     fleet.add_version(fleet.pointers[0].digest)
     await wait_until_async(lambda: fleet.reports[-1].serving_version == 3)
     assert (await box.session.post(path, json=body)).status == 404
     assert fleet.reports[-1].demand.labelled == (0, 0, 0, 20)
+    assert fleet.reports[-1].refuses_label_ids
 
 
 async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box, fleet):

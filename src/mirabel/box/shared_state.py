@@ -33,6 +33,7 @@ RING_ROW_COUNT = 4096
 RING_BYTES_MAX = 256 << 20
 SWAP_COUNT_MAX = 32
 LABEL_FLUSH_COUNT_MAX = 128
+LABEL_ID_WARNING_S = 86_400
 
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
@@ -205,6 +206,7 @@ class SharedState:
         self.backlog = _allocate_counters(TASK_COUNT_MAX)  # not cumulative
         self.live_counters = LiveCounters()
         self.late_count = _allocate_counters(1)  # requests whose reply came after the deadline
+        self._label_id_warning_end_s = _allocate_counters(1)
         self._task_count = _allocate_counters(1)  # the most that a served model has had
         self._task_count[0] = model.task_count
         self._serving_model = _allocate_counters(2)  # version and variant
@@ -256,6 +258,9 @@ class SharedState:
         if self.is_server_hung[0]:
             return 0.0
         return time.monotonic() - self.booted_at_s if self.follows_hang else None
+
+    def has_refused_label_ids(self) -> bool:
+        return time.monotonic() < self._label_id_warning_end_s[0]
 
     def get_announcement(self) -> Announcement | None:
         content = self._announcement.read()
@@ -365,6 +370,9 @@ class SharedState:
 
     def can_record_labels(self, row_count: int) -> bool:
         return self._examples.has_capacity(row_count)
+
+    def record_refused_label_id(self) -> None:
+        self._label_id_warning_end_s[0] = int(time.monotonic()) + LABEL_ID_WARNING_S
 
     def record_label(
         self,

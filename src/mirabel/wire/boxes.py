@@ -96,6 +96,7 @@ class Report(Message, frozen=True, array_like=True):
     earlier_counts: (
         Annotated[tuple[EarlierModelCounts, ...], msgspec.Meta(max_length=16)] | None
     ) = None
+    refuses_label_ids: bool = False  # in the last day, a label's id was not known to be unique
 
 
 class Directive(Message, frozen=True, array_like=True):

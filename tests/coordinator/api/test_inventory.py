@@ -128,6 +128,17 @@ async def test_a_rejected_update_keeps_the_note_that_its_box_had_no_compute(repl
     assert warning.endswith("(no_compute): busy")
 
 
+async def test_status_names_the_boxes_that_refuse_labels_by_id(replica):
+    async def list_warnings():
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        return status.warnings
+
+    await send_report(replica, "box-a")
+    await send_report(replica, "box-b", refuses_label_ids=True)
+    (warning,) = await wait_until_async(list_warnings)
+    assert warning.endswith("server.unique_request_ids if no id ever repeats: box-b")
+
+
 async def test_a_round_that_a_rollback_ended_blames_no_box(replica):
     await send_report(replica, "box-a")
     await asyncio.to_thread(replica.operator.roll_back, 1)

@@ -152,6 +152,7 @@ class Agent:
             has_version_floor=self._context.config.version_floor_file is not None,
             drift=self._drift.create_status(time.monotonic()),
             hang_age_s=state.get_hang_age_s(),
+            refuses_label_ids=state.has_refused_label_ids(),
         )
 
     def _accept_directive(self, directive: Directive) -> bool:

@@ -233,6 +233,7 @@ class LabelEndpoint:
             raise HttpError(400, 'a label has neither "token" nor "id"; no label was accepted')
         if not (self._has_unique_ids or is_uuid(entry.id)):
             self.counts["refused"] += entry_count
+            self._shared_state.record_refused_label_id()
             raise _create_error(entry, _ID_PROBLEM)
 
     def _find_answers(self, entries: dict[int, _Label]) -> Steps[dict[int, list[_Answer] | None]]:

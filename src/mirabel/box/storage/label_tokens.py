@@ -7,10 +7,10 @@ import secrets
 from collections.abc import Iterator
 
 # Without hyphens, only the version and the variant distinguish a UUID from a padded counter.
+# `re.IGNORECASE` would double the cost, which every answer to a UUID has.
 _UUID = re.compile(
-    r"(?:urn:uuid:|\{)?(?![0-]{36})[0-9a-f]{8}-(?:[0-9a-f]{4}-){3}[0-9a-f]{12}\}?"
-    r"|[0-9a-f]{12}[1-8][0-9a-f]{3}[89ab][0-9a-f]{15}",
-    re.IGNORECASE | re.ASCII,
+    r"(?:urn:uuid:|\{)?(?![0-]{36})X{8}-X{4}-X{4}-X{4}-X{12}\}?"
+    r"|X{12}[1-8]X{3}[89abAB]X{15}".replace("X", "[0-9a-fA-F]")
 )
 
 

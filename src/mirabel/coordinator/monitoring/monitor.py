@@ -248,6 +248,14 @@ class FleetMonitor:
             for cause, box_ids in group_by_reason(self._learning_failures).items()
         }
         causes["the error is high, and two rounds have not lowered it"] = self.unrecovered_box_ids
+        causes[
+            "boxes refuse labels whose id is not a UUID. Send the answer's label_token, or set "
+            "server.unique_request_ids if no id ever repeats"
+        ] = sorted(
+            box_id
+            for box_id, record in self.telemetry.boxes.items()
+            if record.report.refuses_label_ids
+        )
         warnings = [f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids]
         reasons = [item.reason for item in self.rounds][-_SMALL_ROUND_COUNT:]
         if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:
