@@ -10,11 +10,24 @@ be on disk. That is off by default, since they are images of passengers that nob
 
 | Option | Verdict |
 | --- | --- |
-| One SQLite file | Rejected on paper. An index on random ids rewrites a 4 kB page per id, and again in the journal: about 2 MB/s in a surge, eight times the default limit on writes. Erasing an expired frame writes it once more |
+| One SQLite file | Rejected on paper at first, and measured for 0.5.0: see below |
 | The label log's format | It has no index, so every boot would parse every frame |
-| **Segments of an index and a data file** | Each byte is written once, and expiry is `unlink`. Memory holds 12 bytes per id and task |
+| **Segments of an index and a data file** | Each byte is written once, and expiry is `unlink`. Memory holds 24 bytes per frame and task |
+
+With [label tokens](label-tokens.md), a study proposed SQLite again, to save about 600 lines.
+`python journal/alternatives/sqlite_stored_frames.py DIRECTORY` gives the bytes written for each byte of
+a frame, with expiry, and one fsync for 20 frames (one run):
+
+| Frame | Segments | SQLite, write-ahead log | SQLite, rollback journal |
+| --- | --- | --- | --- |
+| 28x28 | 1.62 | 5.97 | 8.83 |
+| 96x96x3 | 1.02 | 3.18 | 2.79 |
+
+SQLite journals each page, and must overwrite an expired image to erase it. The segments stay.
 
 ## Repeated ids
+
+This section held until 0.4.0. Tokens replaced it, and only kept frames have a record now.
 
 The first design recorded only the frames that it kept. A label for a frame that the sampling or the
 write rate had skipped would then have trained an older frame with the same id, which is usual after a
@@ -51,3 +64,24 @@ followed by setting the clock, therefore deleted everything. Now only the oldest
 plausible time decides, and the headers of this boot are rewritten when the clock is set. A header with
 an unknown version used to stop the store from opening, so its frames never expired. Such a segment now
 takes its file's time, and the records' checksums decide whether it can be read.
+
+## Expiry by either clock
+
+0.4.0 took an age over 90 days past `expiry_s` for a wrong clock, and gave a clock that was ahead 90
+minutes to be corrected. A bus that was parked for three months therefore kept its images for another day.
+A monotonic age alone is no fix: it stops while the bus is off, so 8 hours a day would keep frames for three days.
+
+A segment now goes as soon as either its wall-clock age or the accumulated uptime reaches `expiry_s`. A
+boot with a clock that is ahead loses its unlabelled frames; it cannot be told from a parked bus. Segments are
+named by the uptime, and an empty file is renamed to it every 10 s, which needs no free block and cannot be torn.
+
+The first version of that rule brought back an old bug: it deleted the frames of a boot at 1970 once the
+clock was set. A time before 2001 now counts as no time, until a real clock dates those frames by their uptime.
+
+## Failing disks
+
+A lost record once meant that an id might have repeated, so most disk faults had to empty the store or hide
+older segments: a full, hung or read-only disk, a failed fsync, an unreadable index and an undeletable
+segment were each a bug, with a marker file, a filter or a tombstone as its fix. With tokens a fault costs
+only the frames that it touches, and those mechanisms are gone. One stays: after a failed fsync the index's
+end is written again, since Linux drops it. Without that, two of four frames were lost in the test.
