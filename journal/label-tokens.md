@@ -41,10 +41,22 @@ since labels by id still compare the frames of a retry, and 0.4.0's segments are
 
 ## Cost
 
-A model's measurement of the server's CPU time for 40,000 pipelined 28x28 requests on the native device,
-in µs per request. The two builds ran alternately on eight reserved vCPUs of a Xeon guest.
+A model's measurements, in µs of CPU time, on eight reserved vCPUs of a Xeon guest. The endpoints ran
+with no socket or model, on 28x28 frames. The builds alternated three times; each figure is the best of 15 passes.
 
-COSTTABLE
+| | 0.4.0 | Tokens |
+| --- | --- | --- |
+| An answer, with a counter as its id | 8.4, 6.5, 8.0 | 7.3, 6.5, 5.3 |
+| An answer, with a UUID, which is matched and indexed as well | 7.5, 7.7, 7.1 | 9.0, 8.3, 9.8 |
+| A refusal | 9.8, 8.6, 8.7 | 3.7, 4.2, 2.8 |
+| Matching a label | 25.9, 25.6, 23.7 | 26.3, 27.9, 27.2 |
+| An unknown label | 5.5, 5.2, 5.0 | 6.4, 5.8, 7.4 |
+
+In a whole server a pipelined refusal took 16 to 19 µs against 22 to 28, in seven pairs of runs. Answers took
+145 to 450 µs with either build, and the hypervisor withheld 17% of the CPU time in four of those pairs, which hides any difference.
+
+The first version rebuilt the table of tasks for each unknown label. Twelve bodies of 65,000 such labels
+then took over 30 s, against about 20 s for 0.4.0.
 
 ## The property test
 

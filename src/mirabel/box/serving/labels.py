@@ -2,7 +2,7 @@
 
 import reprlib
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -27,6 +27,7 @@ from mirabel.box.storage.recent_answers import (
 from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # labels per search of the stored frames
+_STEP_LABEL_COUNT = 32  # labels per step of a job, where each takes about a microsecond
 # After a timeout, the repeat of a stored label is `accepted` for so many labels, then `unknown`.
 _UNREPORTED_COUNT_MAX = 16_384
 
@@ -126,8 +127,9 @@ class LabelEndpoint:
         while entries:  # a part at a time, which also frees them in small steps
             part = [entries.pop() for _ in range(min(len(entries), _LOOKUP_COUNT))]
             hashes = []
-            for entry in part:
-                yield 0.0
+            for index, entry in enumerate(part):
+                if not index % _STEP_LABEL_COUNT:
+                    yield 0.0
                 self._check_reference(entry, entry_count)
                 hashes.append(entry.compute_hash())
             found = yield from self._find_answers(dict(zip(hashes, part, strict=True)))
@@ -141,7 +143,7 @@ class LabelEndpoint:
                     counts["dropped"] += 1
                     continue
                 task_index = task_indices.get(entry.task or "")
-                match = yield from self._match_label(entry_hash, answers, task_index)
+                match = yield from self._match_label(entry_hash, answers, task_index, tasks)
                 if isinstance(match, str):
                     counts[match] += 1
                     continue
@@ -239,8 +241,9 @@ class LabelEndpoint:
     def _find_answers(self, entries: dict[int, _Label]) -> Steps[dict[int, list[_Answer] | None]]:
         """Return the answers for each hash, newest first, or None if the stored frames fail."""
         found: dict[int, list[_Answer] | None] = {}
-        for entry_hash, entry in entries.items():
-            yield 0.0
+        for index, (entry_hash, entry) in enumerate(entries.items()):
+            if not index % _STEP_LABEL_COUNT:
+                yield 0.0
             if entry.token and (requests := self._answers.find_by_token(entry.token.encode())):
                 found[entry_hash] = [*requests]
         missing_hashes = [entry_hash for entry_hash in entries if entry_hash not in found]
@@ -254,13 +257,14 @@ class LabelEndpoint:
             entry = entries[entry_hash]
             stored = None if stored_by_hash is None else stored_by_hash.get(entry_hash, [])
             requests = self._answers.find_by_id(entry.id) if entry.token is None else []
-            token_hashes = set(map(_get_token_hash, requests[:ANSWER_COUNT_MAX_PER_ID]))
-            others = [item for item in stored or () if item.record.token_hash not in token_hashes]
-            found[entry_hash] = None if stored is None else [*requests, *others]
+            if stored and requests:
+                token_hashes = set(map(_get_token_hash, requests[:ANSWER_COUNT_MAX_PER_ID]))
+                stored = [item for item in stored if item.record.token_hash not in token_hashes]
+            found[entry_hash] = None if stored is None else [*requests, *stored]
         return found
 
     def _match_label(
-        self, entry_hash: int, answers: list[_Answer], task_index: int | None
+        self, entry_hash: int, answers: list[_Answer], task_index: int | None, tasks: Iterable[int]
     ) -> Steps[tuple[int, _Answer | LabelWrite] | str]:
         """Return the task and its newest answer or earlier write, or how the label is counted.
 
@@ -270,7 +274,7 @@ class LabelEndpoint:
             return "ambiguous"
         if task_index is None:
             indices = {index for answer in answers for index in answer.task_indices} or {
-                index for index in self._get_tasks() if (entry_hash, index) in self._writes
+                index for index in tasks if (entry_hash, index) in self._writes
             }
             if len(indices) != 1:
                 return "ambiguous" if indices else "unknown"
