@@ -10,6 +10,8 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
 | A user's PyTorch model is served in INT8 where that pays | [The runtime](model-runtime.md), [INT8](int8-by-default.md) |
 | A drift gets its own variant, and an early commit | [Variants](variants.md), [early commits](early-commits.md) |
+| A label names its frame by a token that is never issued twice | [Label tokens](label-tokens.md), [stored frames](stored-frames.md) |
+| No box sees a step of fewer than three boxes, unless the operator says so | [Small steps](small-steps.md) |
 | Large models train only scales, shifts and heads | [Scales](scales.md), [the codec](update-codec.md) |
 | One controller splits leftover compute between tasks | [The controller](controller.md) |
 | A round is one compare-and-swap, and a receipt follows an fsync on a majority | [The protocol](round-protocol.md), [receipts](receipts-after-fsync.md) |
@@ -40,6 +42,7 @@ Every entry follows, by subject.
 - [Version 1, and tasks that are not classifications](version-1-and-task-kinds.md)
 - [When a model needs `--force`](model-quality.md)
 - [A label means one thing](reading-labels.md)
+- [Input with two meanings](ambiguous-inputs.md)
 
 ## Learning
 
@@ -64,6 +67,7 @@ Every entry follows, by subject.
 - [A box that hangs, cannot write its floor, or has no clock](box-recovery.md)
 - [A box's memory](box-memory.md)
 - [The label path](label-path.md)
+- [Label tokens](label-tokens.md)
 - [Frames on disk for late labels](stored-frames.md)
 - [Reports, upload timing and retries](cellular-transfers.md)
 - [Variants within 400 kB a round](variant-downloads.md)
@@ -91,6 +95,13 @@ Every entry follows, by subject.
 - [A round's deadline after every replica restarts](deadline-after-restart.md)
 - [Closing a round on replicas that are short of CPU time](overloaded-rounds.md)
 - [The dashboard and the report](dashboard.md)
+- [The live error and its alert](live-error.md)
+
+## Security and upgrades
+
+- [Steps of fewer than three boxes](small-steps.md)
+- [Recording a credential's change before it is sent](credential-intents.md)
+- [What a release stays compatible with](compatibility.md)
 
 ## Test tools
 

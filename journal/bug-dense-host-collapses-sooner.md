@@ -15,7 +15,7 @@ With 150 boxes the generator lagged too, with both releases.
 
 **Cause.** Even refusing every request then takes more than the two cores have, and a client that has timed out opens another
 connection. With 62 boxes, a request takes a server 202 to 212 µs against 176 to 192. In a profile with 110 boxes, the
-[record of refused ids](bug-refused-frame-label-reaches-other-frame.md) took 7% of the servers' time, the
+[record of refused ids](label-tokens.md) took 7% of the servers' time, the
 [check for a FIN](bug-request-dated-by-fin.md) 4%, and durable labels 3%.
 
 **Not fixed.** Each of those corrects a wrong label, a wrong arrival time or a loss, so they stay. No other fix has been tried.

@@ -1,6 +1,6 @@
 # A live error counted labels twice beside older replicas
 
-**Found by.** An independent test of [the fix for late labels](bug-live-error-omits-late-labels.md) (a model).
+**Found by.** An independent test of [the fix for late labels](live-error.md) (a model).
 
 **Symptom.** An upgraded replica counted 920 of 698 labels.
 

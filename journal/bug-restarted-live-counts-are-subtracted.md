@@ -1,6 +1,6 @@
 # A live error omitted labels that came 60 to 70 s after the previous ones
 
-**Found by.** An independent test of [the fix for late labels](bug-live-error-omits-late-labels.md) (a model).
+**Found by.** An independent test of [the fix for late labels](live-error.md) (a model).
 
 **Symptom.** Two batches of 200 labels for an earlier version, 60.5 s apart, counted as 200.
 

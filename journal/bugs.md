@@ -28,7 +28,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
 - [A backbone that subtracts its batch's minimum was accepted (partly open)](bug-batch-minimum-accepted.md)
 - [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
-- [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
 - [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
 - [After 32 commits, a canary could not be withdrawn](bug-canary-cannot-be-withdrawn.md)
@@ -42,7 +41,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
 - [A change of the class mix raises false alarms (open)](bug-class-mix-raises-false-alarms.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
-- [A clock that was days ahead at boot deleted the stored frames (partly open)](bug-clock-ahead-expires-frames.md)
 - [A close overtook a rollback whose client was failing over](bug-close-overtakes-a-retried-command.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
 - [A rollback through a distant follower committed the round that it should skip](bug-command-fence-starts-a-close.md)
@@ -92,7 +90,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
 - [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
-- [One failed fsync, or one repeated id on a read-only disk, emptied the stored frames (partly open)](bug-failed-fsync-empties-stored-frames.md)
 - [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
 - [A model factory that raised did not stop the box](bug-failing-factory.md)
 - [With no free number, a mislabelling box counted in a shared variant (partly open)](bug-faulty-box-with-no-free-variant.md)
@@ -104,7 +101,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [`logsigmoid` in float64 lost ONNX Runtime and INT8](bug-float64-logsigmoid-lost-int8.md)
 - [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
 - [Labels from before a freeze added no weight if the box first connected during it](bug-freeze-discards-unassigned-labels.md)
-- [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
 - [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
 - [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
 - [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
@@ -114,13 +110,11 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [The grace ended while another replica drained a backlog](bug-grace-counted-one-log.md)
 - [A flood through a shared uplink was dropped 3 s after the round's end](bug-grace-ignores-arriving-uploads.md)
 - [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
-- [Different gzip bodies had one checksum](bug-gzip-bodies-share-a-checksum.md)
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
 - [After all replicas restart, one database that hangs etcd can block the fleet (open)](bug-hanging-database-blocks-a-restart.md)
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
 - [A peer's hung database check kept an intact replica from starting](bug-hung-check-blocks-a-restart.md)
-- [A disk that hung for 100,000 requests emptied the stored frames](bug-hung-disk-empties-stored-frames.md)
 - [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
 - [A learner whose disk hung blocked the replacement of another replica](bug-hung-learner-blocks-a-replacement.md)
 - [A member that hung on a damaged database was never replaced](bug-hung-member-never-replaced.md)
@@ -128,14 +122,12 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
-- [Masks with `None` were read as class indices (partly open)](bug-incomplete-masks-read-as-indices.md)
 - [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
 - [INT8 probabilities differ from the float model's (open)](bug-int8-probabilities-differ.md)
 - [Two damaged databases were not rebuilt from a lagging intact one (partly open)](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
-- [A restore revived a credential whose `revoke` was interrupted (partly open)](bug-interrupted-revoke-is-not-recorded.md)
 - [`explain` told operators to check the labels and cameras of healthy boxes](bug-isolated-box-is-blamed.md)
 - [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
@@ -154,7 +146,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A large first version ended training](bug-large-first-version.md)
 - [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
 - [The frames of a server's last second were never fsynced](bug-last-frames-are-never-synced.md)
-- [A late label was stored with a later frame that reused its id (partly open)](bug-late-label-reaches-reused-id.md)
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
 - [Throttled boxes refuse late after a pause (partly open)](bug-late-refusals-after-a-pause.md)
@@ -165,7 +156,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know (open)](bug-limits-of-a-minority.md)
 - [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
-- [A model's live error omitted the labels that followed the next commit (partly open)](bug-live-error-omits-late-labels.md)
 - [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
@@ -189,8 +179,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
 - [Two kinds of multi-label CSV file were misread with no error](bug-multi-label-csv-misread.md)
-- [A nested "id" key hid the id of a refused request](bug-nested-id-hides-refused-request.md)
-- [A box that joined a fleet of one or two could derive each of their steps (partly open)](bug-new-box-derives-small-steps.md)
 - [A camera whose first frame came during an outage got the variant](bug-new-camera-in-outage.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
 - [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
@@ -209,7 +197,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
-- [Labels were `ambiguous` after two answered `_all` requests for one frame (partly open)](bug-other-outputs-make-labels-ambiguous.md)
 - [One float outside 0 to 255 skipped the datatype check](bug-out-of-range-floats-skipped-datatype-check.md)
 - [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
@@ -235,19 +222,16 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
-- [Pruning a small step's version released the model before it (partly open)](bug-pruning-reveals-a-small-step.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
-- [After a publish that kept the backbone, a new box could derive one box's step](bug-publish-reveals-a-small-step.md)
 - [A branch on `torch.numel` or on the length of `unbind` was exported](bug-python-values-traced-away.md)
 - [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
 - [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [One retry on a read-only disk discarded all waiting frames](bug-read-only-disk-discards-waiting-frames.md)
-- [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
 - [An overloaded real-time box on one core loaded no new version (partly open)](bug-real-time-loader-starves.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
@@ -256,7 +240,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
-- [A refused frame's label was stored with another frame that had its id (partly open)](bug-refused-frame-label-reaches-other-frame.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
 - [A restarted agent sent a refused update again](bug-refused-update-resent-after-a-restart.md)
 - [A live error counted labels twice beside older replicas](bug-relayed-report-repeats-live-counts.md)
@@ -277,7 +260,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
 - [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
 - [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
-- [Resizing erases the colours of a 4-channel image where its last channel is 0 (open)](bug-resize-multiplies-by-channel-4.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
@@ -301,14 +283,11 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
 - [Boxes that returned to one variant evicted the other unused variants (partly open)](bug-returning-boxes-evict-variants.md)
 - [`fleet_boxes` counted revoked boxes as silent](bug-revoked-box-counted-as-silent.md)
-- [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
-- [A revoked box left the rule of three if the closer lacked its report (partly open)](bug-revoked-box-without-a-report.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [A label with a class name got 400 after a rollback to numbered classes](bug-rollback-forgets-class-names.md)
 - [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
-- [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
 - [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
 - [A rolling restart split a variant of three boxes (partly open)](bug-rolling-restart-splits-variant.md)
 - [`rotate authority` omitted the boxes from `enroll --output-dir`](bug-rotation-omits-output-directories.md)
@@ -378,13 +357,10 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Labels from before the first directive counted in two rounds](bug-unassigned-labels-count-twice.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
-- [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
-- [After a restore, revoking an undeployed box no longer makes a fleet small (open)](bug-undeployed-box-counts-after-a-restore.md)
 - [A clean camera that moved to a variant without labels stayed there (partly open)](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
-- [One unreadable index emptied the stored frames at a boot](bug-unreadable-index-empties-stored-frames.md)
 - [An unreadable model header killed the agent](bug-unreadable-model-header.md)
 - [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
 - [`images.data` and `torch.tensor([tensor])` became constants of the exported graph](bug-untraced-copy-becomes-constant.md)
@@ -403,6 +379,5 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
 - [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
-- [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
 - [`//`, `%` and `atan2` were served wrongly (partly open)](bug-wrongly-exported-operators.md)
 - [An INT8 model with an integer `clamp` loses INT8 at the upgrade (open)](bug-clamp-cast-renames-ranges.md)
