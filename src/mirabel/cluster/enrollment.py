@@ -166,7 +166,7 @@ def _update_ca_file(client: OperatorClient, config_file: Path, config: BoxConfig
             if not (ca_file.exists() and content.strip() in ca_file.read_bytes()):
                 write_atomically(ca_file, content, mode=PRIVATE_MODE)
             ChangeRecords(client.config_file).write_ca_file(ca_file)
-    except (InputError, OSError) as error:  # the enrollment has succeeded
+    except (InputError, OperationError, OSError) as error:  # the enrollment has succeeded
         logger.warning("`rotate authority` will not update %s: %s", ca_file, error)
 
 

@@ -9,15 +9,16 @@ from mirabel.coordinator.monitoring.metrics import FleetCollector
 from mirabel.wire.boxes import EarlierModelCounts, ModelPointer
 from mirabel.wire.operator import FleetState
 from tests.coordinator.monitoring.test_alerts import RULES_PATH
-from tests.support.histories import create_digest, create_manifest
+from tests.support.histories import create_digest
 
-ROLLBACK = "rollback to version 1"
+ROLLBACK = PUBLISH = True
 
 
-def commit_version(fleet, version, error_rate, label_count=1000, lag=0, reason=None):
+def commit_version(fleet, version, error_rate, is_command=False, label_count=1000, lag=0):
     """Commit `version`, and report the labels of the version that is `lag` below it."""
-    fleet.monitor.observe_manifest(create_manifest(version - 1, reason=reason))
-    model = ModelPointer(version, create_digest(version))
+    status = fleet.monitor.get_status()
+    command_version = version if is_command else status.fleet.model.command_version if status else 0
+    model = ModelPointer(version, create_digest(version), command_version=command_version)
     fleet.send_status(fleet=FleetState(version, 75.0, False, model))
     counts = (label_count, 0), (round(error_rate * label_count), 0)
     fields = {"model_labelled": counts[0], "model_wrong": counts[1]}
@@ -29,7 +30,7 @@ def commit_version(fleet, version, error_rate, label_count=1000, lag=0, reason=N
 @pytest.mark.parametrize(
     ("steps", "options"),
     [
-        # Each step is a version's error rate, whether the alert then fires, and a reason.
+        # Each step is a version's error rate, whether the alert then fires, and its command.
         pytest.param(
             [(0.1, 0), (0.4, 1), (0.4, 1), (0.19, 0), (0.25, 1), (0.1, 0)], {}, id="rounds"
         ),
@@ -39,7 +40,7 @@ def commit_version(fleet, version, error_rate, label_count=1000, lag=0, reason=N
         pytest.param([(0.1 + 0.03 * step, 0) for step in range(12)], {}, id="slow_drift"),
         pytest.param([(0.1, 0), (0.4, 1), (0.4, 1, ROLLBACK)], {}, id="rollback_to_bad_weights"),
         pytest.param(
-            [*[(0.1, 0)] * 3, (0.4, 0, "publish"), (0.4, 1), (0.4, 1), (0.1, 0, ROLLBACK)],
+            [*[(0.1, 0)] * 3, (0.4, 0, PUBLISH), (0.4, 1), (0.4, 1), (0.1, 0, ROLLBACK)],
             {"label_count": 300},
             id="few_labels",
         ),
@@ -47,8 +48,8 @@ def commit_version(fleet, version, error_rate, label_count=1000, lag=0, reason=N
 )
 def test_alert_fires_while_the_bad_weights_stay(fleet, tmp_path, steps, options):
     series = {}
-    for version, (error_rate, _, *reason) in enumerate(steps, 2):
-        commit_version(fleet, version, error_rate, reason=next(iter(reason), None), **options)
+    for version, (error_rate, _, *command) in enumerate(steps, 2):
+        commit_version(fleet, version, error_rate, *command, **options)
         for family in FleetCollector(fleet.monitor).collect():
             for sample in family.samples if "period" in str(family.samples[:1]) else ():
                 labels = ",".join(f'{key}="{value}"' for key, value in sample.labels.items())
@@ -71,12 +72,9 @@ def test_alert_fires_while_the_bad_weights_stay(fleet, tmp_path, steps, options)
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@pytest.mark.parametrize(
-    ("reason", "expected"),
-    [(ROLLBACK, (3, 100)), ("publish", (3, 100)), ("publish of variant 1 for a=b", (2, 1000))],
-)
-def test_live_error_omits_the_versions_that_a_command_replaced(fleet, reason, expected):
+@pytest.mark.parametrize(("is_command", "expected"), [(True, (3, 100)), (False, (2, 1000))])
+def test_live_error_omits_the_versions_that_a_command_replaced(fleet, is_command, expected):
     commit_version(fleet, 2, 0.9)
-    commit_version(fleet, 3, 0.1, reason=reason)
+    commit_version(fleet, 3, 0.1, is_command)
     (error,) = fleet.monitor.compare_variants()
     assert (error.version, error.wrong["crowding"]) == expected

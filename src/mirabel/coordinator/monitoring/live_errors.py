@@ -9,7 +9,6 @@ from mirabel.coordinator.monitoring.telemetry import COUNTER_INCREMENT_MAX, Vect
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.wire.boxes import ModelPointer, Report
-from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import LiveError
 
 VERSION_COUNT_MAX = 64
@@ -34,17 +33,12 @@ class LiveErrors:
             if is_recent and key[1] <= VARIANT_COUNT_MAX:
                 self._counts[key] = self._counts.get(key, _NO_COUNTS) + counts
 
-    def observe_manifest(self, manifest: Manifest) -> None:
-        reason = manifest.reason or ""  # that of a canary is "publish of variant ..."
-        is_replacement = reason == "publish" or reason.startswith(("rollback", "promote"))
-        if is_replacement and manifest.status == "committed":
-            self._replacement_versions.add(manifest.version)
-
     def observe_model(self, model: ModelPointer) -> None:
         """Forget the counts of old versions, but keep the baselines that they gave."""
         if model.version <= self._version:
             return
         self._version = model.version
+        self._replacement_versions.add(model.command_version)
         self._created_versions = {key: item.created_version for key, item in model.models.items()}
         last_forgotten = model.version - VERSION_COUNT_MAX
         self._trends = {
@@ -100,8 +94,7 @@ class LiveErrors:
             (item.created_version for item in model.variants if item.canary),
             default=model.version - 1,
         )
-        replacements = (item for item in self._replacement_versions if item <= model.version)
-        first_version = max((first_version, *replacements))
+        first_version = max(first_version, model.command_version)
         first_versions = {0: first_version} | {
             item.variant: max(item.created_version, first_version) for item in model.variants
         }

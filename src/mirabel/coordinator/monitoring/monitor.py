@@ -136,7 +136,6 @@ class FleetMonitor:
         if self.last_manifest is not None and manifest.round <= self.last_manifest.round:
             return
         self.last_manifest = manifest
-        self.live_errors.observe_manifest(manifest)
         if manifest.round >= self.first_round:
             self.round_counts[manifest.status] += 1
         if not is_ended_by_command(manifest):
