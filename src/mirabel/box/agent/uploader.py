@@ -27,7 +27,7 @@ from mirabel.box.storage.label_log import LogPosition
 from mirabel.box.storage.outbox import LabelRange, Outbox
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.label_positions import pack_position, unpack_position
-from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
+from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey, TrainingJob
 from mirabel.common.allocator import release_free_memory
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes, compute_digest
@@ -136,8 +136,10 @@ class Uploader:
             checkpoint = None
         if checkpoint is not None:
             logger.info("update_recovered", extra={"round": job.key.round})
-            checkpoint = context.hooks.alter_checkpoint(checkpoint)
             release_free_memory()
+        empty = Checkpoint(CheckpointHeader(job.key, True, job.focus.is_alarmed), None)
+        checkpoint = context.hooks.alter_checkpoint(checkpoint or empty)
+        checkpoint = None if checkpoint.payload is None else checkpoint
         self.perform_effects(self.machine.finish_recovery(job.key, checkpoint, time.monotonic()))
         self._on_job_change()
 
