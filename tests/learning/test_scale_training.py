@@ -122,6 +122,14 @@ def test_a_step_spends_the_credit_of_every_label_in_its_batch():
     assert 10 <= record.step_count <= 12  # 1.6 epochs of 100 frames, in batches of up to 16
 
 
+def test_operations_are_counted_before_the_first_label(monkeypatch):
+    """The count imports for seconds, which would outlast the early round after a first alarm."""
+    model, _ = anchor_version_1()
+    monkeypatch.delitem(vars(model.backbone), "multiply_add_count", raising=False)
+    LocalLearner(model, SCALES_POLICY, ComputeCosts(), 0)
+    assert "multiply_add_count" in vars(model.backbone)
+
+
 def test_a_batch_replays_frames_that_are_older_than_the_window():
     policy = get_policy("dpp", {"training.parameters": "scales", "training.replay_fraction": 0.25})
     model, weights = anchor_version_1()

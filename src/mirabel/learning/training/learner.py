@@ -89,6 +89,10 @@ class LocalLearner:
         self._last_position = 0
         self._has_drift_epochs = False
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
+        if self._settings.enabled:
+            # A PyTorch backbone counts its operations once, which takes about 2 s. In the first
+            # step, that would outlast the early round that the first labels cause.
+            compute_step_units(model, costs, 1, OperationCounter())
 
     @property
     def step_count(self) -> int:
