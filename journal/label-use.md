@@ -1,0 +1,82 @@
+# A label is used up only by a counted update
+
+All measurements are a model's, on a shared 32-vCPU virtual machine. The CPU time that the hypervisor withheld was not recorded.
+
+## The problems
+
+**A batch of labels taught nothing.** Three of four real ResNet-18 boxes each got 67 labels of the previous night, with rounds of 20 s.
+The batch raised an alarm, the round ended early with `trainer_late`, and every later round said `nothing_new`. A trial of 0.4.0 saw this in 4 of 5 runs.
+
+0.4.0 gave each label a round on arrival, and the first step after it spent its weight, whether or not an update left the box.
+Each way to lose that weight had got a patch: a carry-over of one round, a round for labels before the first directive, the ages of freezes
+in every directive, a flag for the first trainer of a boot, and the last round that the agent had counted itself. A replica that restarted still forgot its freezes.
+
+**Why the trainer was late.** There were two causes.
+
+- Its first step took 2.26 s of CPU time, and later ones 0.24 s. Pricing a step counts the backbone's operations once, which imports
+  `torch._dynamo`. A box whose first labels raise an alarm paid that inside an early round of 1.5 to 5 s.
+- Only the trainer could encode an update, and it did so at 40%, 80% and the end of its window. An alarm invalidates the earlier ones.
+  On a dense host a trainer waited 60 to 1,900 ms for each wake-up, and 66 of 120 boxes were `trainer_late` in one round. Raising priorities only moved the starvation.
+
+**An outage was taken for the link's rate.** An upload of 93 kB took 17 s across a gap of 20 s, and 0.03 to 0.07 s afterwards. The planner then
+started uploads 55 s early, capped by the configured period, so the early rounds of the next drift had no training.
+
+## The design
+
+- A label's position in the log orders it. The box keeps one `used_position`, and an update counts the labels after it. The stored update
+  records both ends, so a restart needs no other file.
+- Only the manifest's verdict moves that position. A receipt is not enough, since the gate may reject the step. Training for the next round waits
+  for the verdict, which the box asks for while it downloads the model.
+- An unused label stays recent in the store, and earns its epochs again in each round.
+- If a round ends before a drift's epochs do, their share of up to 40 labels stays unused. Otherwise the one step that now reaches the coordinators would use up a whole batch.
+- The trainer copies its parameters to one of two memory files after each step, and the agent encodes them if the trainer is late.
+  The learner counts the backbone's operations when it is created.
+- An upload's time omits stalls of over a timeout, and the lead is capped by two thirds of the round's real length.
+
+## Results
+
+| Real processes | 0.4.0 | Now |
+| --- | --- | --- |
+| Accuracy on the second night, on the three labelled boxes (two runs each; about 20% before the labels) | 16 to 23%, with no commit | 49 to 61% once on their variant |
+| Wrong answers in a drift after 20 s without coverage (one run each; an earlier test had 42 to 50%, and 29% with no fault) | 42.9% | 28.9% |
+
+The frames were CIFAR-10 photographs at 96 px, darkened and with noise, and four boxes shared two cores. Those two runs precede the earlier count of operations, which by itself
+takes the first step from 9 times a later one to 2.3 times (0.35 s). The two changes to the upload's timing were not measured apart.
+
+| Simulator, 30 boxes: bad answers, % | 0.4.0 | Now | Now, with no labels kept for remaining epochs |
+| --- | --- | --- | --- |
+| `stadium_exit`, seeds 1 to 4 | 15.92, 13.09, 15.93, 16.48 | 15.96, 13.51, 14.58, 16.28 | 15.81, 12.96, 14.98, 16.23 |
+| Their mean | 15.36 | 15.08 | 15.00 |
+| `scarce_labels`, seeds 1 and 2 | 20.43, 15.88 | 20.15, 15.58 | |
+| `mislabelling`, seed 1 | 17.50 | 17.48 | |
+
+Keeping labels for the remaining epochs makes no difference that these seeds resolve. It stays for the batch that arrives just before a round's end, which no scenario has.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Encode an update after every step | The reference model's step takes 1.8 ms, and its encoding 21 ms. The copy takes 0.5 ms |
+| One memory file for the copy | A trainer that is starved during the copy would leave nothing |
+| Reserve an upload's labels at once, and release them on a rejection | Not built. The next update could be stored before the verdict, so the used labels would be a set of ranges |
+| Count the labels that the store holds | Not built. A busy box's weight would be capped by its memory |
+| Drop the labels of a long outage, as 0.4.0 did, so that they cannot outweigh other boxes' | The coordinators already clip a weight to twice the next largest |
+
+## Costs
+
+- One more small request for each upload: the simulated uplink grew by 0.4 to 3.7%.
+- 4 MB of shared memory with the reference model, and 0.5 ms a step. Two encodings of 21 ms a round are gone.
+- An update that the agent encodes is neither extrapolated nor amplified. That takes it 16 ms. Models that train scales use neither.
+- A PyTorch box with no labels now also pays the 2 s of idle CPU time and the memory of that import.
+- A box whose step the gate rejects trains and uploads the same labels in every round, until they count or newer ones replace them.
+- Labels of a freeze now count after the resume, even if the freeze was meant to keep them out.
+
+## Wrong guesses
+
+The first two attempts to reproduce the lost batch used a model with 44% accuracy, whose alarm never fired, and the third a night that only one box alarmed on.
+The late trainer looked like starvation alone, until a profile of the first step showed the import.
+
+This replaces the fixes in `bug-labels-after-the-stop.md`, `bug-labels-before-first-directive.md`, `bug-labels-before-first-job.md`,
+`bug-unassigned-labels-count-twice.md`, `bug-freeze-discards-unassigned-labels.md`, `bug-reply-latency-shifts-freeze.md` and
+`bug-restarted-agent-loses-checkpoint.md`. Two earlier fixes remain: labels too few for a step get one in the next round, and the agent keeps the whole weight of a box
+whose trainer serving has starved.
