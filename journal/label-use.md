@@ -41,7 +41,8 @@ started uploads 55 s early, capped by the configured period, so the early rounds
 | Wrong answers in a drift after 20 s without coverage (one run each; an earlier test had 42 to 50%, and 29% with no fault) | 42.9% | 28.9% |
 
 The frames were CIFAR-10 photographs at 96 px, darkened and with noise, and four boxes shared two cores. Those two runs precede the earlier count of operations, which by itself
-takes the first step from 9 times a later one to 2.3 times (0.35 s). The two changes to the upload's timing were not measured apart.
+takes the first step from 9 times a later one to 2.3 times (0.35 s). A third run with it got 48 to 54%: two boxes still logged `trainer_late` in the early round, and then uploaded in it.
+The two changes to the upload's timing were not measured apart.
 
 | Simulator, 30 boxes: bad answers, % | 0.4.0 | Now | Now, with no labels kept for remaining epochs |
 | --- | --- | --- | --- |
