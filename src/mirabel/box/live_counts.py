@@ -22,7 +22,7 @@ LISTED_MODEL_COUNT_MAX = 16  # the limit of `Report.earlier_counts`
 ACKNOWLEDGEMENT_COUNT = 3
 
 _SHAPE = (TASK_COUNT_MAX, 2, VARIANT_COUNT_MAX + 1, VERSION_COUNT_MAX)
-_COUNT_BITS = 40
+_COUNT_BITS = 28  # leaves 41 bits for the version, which a restore can raise to 10**12
 LEDGER_BYTES_MAX = (VARIANT_COUNT_MAX + 1) * VERSION_COUNT_MAX * (64 + 4 * 9 * TASK_COUNT_MAX)
 
 ModelKey = tuple[int, int]  # version and variant
