@@ -157,3 +157,14 @@ and `scheduling/detection.py`. Branches include conditional expressions. That is
 We made 331 mutations: each condition false, each operand of `and` and `or` dropped, and each constant times 0 or 30.
 53 survived, and were run again after we added tests. Five remain: two shortcuts that change no result, the
 rescaling in the power iteration, and two checks for missing gate rows, each of which implies the other.
+
+## Alarms and commands
+
+A published model swapped two classes that the gate's data lacked. After its rollback, the boxes' alarms stood and founded a
+variant, which gave 3,240 of 4,241 answers. The first fix kept 1,024 digests on each box, and ended the alarms when one returned.
+It missed a corrective `publish` (3,002 of 3,693 answers), and a box that had booted on the bad model (3,107 of 3,839). It also took a
+skipped version for a replaced model, and then dropped late labels. A model measured these.
+
+The pointer now states the fact, as `command_version`, and the digests are gone. A canary's publication does not set it, since it would end
+the real alarms of every other box; the canary's own boxes end theirs. A box keeps the highest value that it has seen, because
+a replica of 0.4.0 drops the key. After a command, a real drift must raise its alarm again.

@@ -1,0 +1,82 @@
+# Returning a variant to its checkpoint
+
+## The problem
+
+A variant's step need only be finite. In a test with fixed honest updates, one box took a variant from 100% right
+to 22% in ten rounds. Honest boxes that really train push back, so we measured it again in the simulator, with
+four boxes on one drift. Wrong labels cost the others nothing: that box alarms and is isolated. An update that
+favours one class took them from 15% wrong to 66%. Random noise of ten times the norm cost nothing in a surge.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A gate on other boxes' labels before the commit | Not built. It adds a download, a trial and a report to a first round of 6 s. By a model's calculation, 64 labels detect about 10 points, and the damage averaged 8 a round |
+| Clip to the median norm | 35% right in place of 22%, in the test with fixed updates (a model's measurement) |
+| Find the box whose update the others undo | We expected a clearly negative cosine with their next updates. It was -0.24 for a reversed update, but 0.01 and -0.02 for two biased ones, and honest boxes reach -0.10. Same-round cosines were no better. Rejected |
+| Return by reported error alone | Not built. Boxes would serve a harmed model for a whole round, and a drift that deepens looks the same |
+| **The checkpoint as an ordinary variant** | Chosen |
+
+A box already tries other variants at an alarm, and larger ones every 30 s, by a paired test. So a checkpoint with a spare
+number needs no new rule, message or file on a box, and its next update is its vote. A box leaves a badly harmed
+model within seconds. The close then puts the checkpoint under the variant's own number, so a camera that
+joined with no label follows.
+
+A return reveals nothing new. It is an earlier model, unchanged or plus a step of three boxes. Subtracting only the
+suspect's update would have revealed that update.
+
+## What failed on the way
+
+- **The first box on the checkpoint was isolated at once**, by the rule for a variant's last boxes, so no majority formed
+  and four boxes ended on three private variants. It now waits two rounds. With that, ties returning, and checkpoints for
+  private pairs, a half-honest biased update left 19.7% wrong in place of 25.3% (seed 1).
+- **A return alone does not end the harm**, since a crafted box follows the others. With no suspect, the small model's error
+  in eight rounds was 20, 41, 22, 58, 15, 50, 1 and 17%. So the checkpoint is hidden from an outlier from the start, which
+  costs nothing unless a return follows.
+- **The whole norm missed the original attack**, whose update is as long as an honest one but all in the heads. With the heads'
+  norm as a second measure, those rounds were 20, 41, 4, 1, 1, 1, 1 and 2%.
+- **Our first closed-loop test could not fail.** Boxes with no wrong answer send zeros, so the crafted box was alone and was
+  rejected. The test's labels now have 5% noise.
+
+## Results
+
+Simulator, perceptron, synthetic data. The design used seed 1. This is the three healthy boxes' error in the rounds after
+the fault starts, without and with checkpoints (`benchmarks/policies/crafted_updates.py`):
+
+| Fault | Seed 21 | Seed 22 |
+| --- | --- | --- |
+| None (with checkpoints) | 14.1 | 16.9 |
+| `mislabel` | 14.1, 14.1 | |
+| `biased` | 52.2, 16.0 | 75.2, 20.1 |
+| `short_biased` | 40.2, 17.6 | 28.8, 19.1 |
+| `reversed` | 19.2, 15.8 | |
+| `short_reversed` | 16.3, 15.1 | |
+| `biased`, no surge (27.2 with no fault) | 51.9, 28.6 | |
+
+The worst round with checkpoints was 49% wrong, and its alarms ended it early.
+
+Healthy fleets, bad answers in % without and with checkpoints. No run had a return, and each pair moved the same kB a round.
+These ran before the heads' norm was added, which matters only to who is offered a checkpoint.
+
+| Scenario | Boxes | Seed 21 | Seed 22 |
+| --- | --- | --- | --- |
+| `stadium_exit` | 20 | 18.90, 18.82 | 19.00, 19.00 |
+| `storm` | 20 | 18.54, 18.54 | 16.82, 16.82 |
+| `two_drifts` | 20 | 21.21, 21.21 | 25.42, 25.42 |
+| `mislabelling` | 8 | 11.72, 11.72 | |
+
+`dusk`, `moving_drift` and `ordinary_day` were equal too (seed 21, final code). In the first `stadium_exit` run, three
+updates named the checkpoint; in the others, none did.
+
+On real processes (three replicas, eight metered boxes, 30 s rounds), one of six drifted boxes reversed its updates from round 4.
+Round 8 returned the variant, round 9 isolated that box, and P1 to P5 held. An earlier run with five drifted boxes returned in
+round 10. Such harm is too small for an alarm, and a round of 30 s has only one routine trial.
+
+## What remains
+
+- A box whose weight and norms look honest is no suspect, and can repeat its harm after each return. We measured that case
+  before the heads' norm was added: 21% wrong with four boxes, and a rise from 13% to 19% with twelve. An update that is
+  crafted for the backbone should do the same now.
+- If such a box causes a return, a much busier honest box can be the suspect, and then learns alone.
+- Checkpoints need spare numbers, and there are four in all.
+- Nothing was measured with a model that trains scales, or with boxes of release 0.4.0.
