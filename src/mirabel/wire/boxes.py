@@ -84,13 +84,13 @@ class Report(Message, frozen=True, array_like=True):
     # Per task, the labels for answers of the version and variant that the box now serves.
     model_labelled: tuple[NonNegativeInt, ...] = ()
     model_wrong: tuple[NonNegativeInt, ...] = ()
-    software_version: SoftwareVersion | None = None  # `None` from a box that runs 0.1.0
+    software_version: SoftwareVersion | None = None
     settings_checksums: Annotated[bytes, msgspec.Meta(max_length=64)] = b""  # see `wire.fleet`
     has_version_floor: bool = False  # whether it would serve after a boot with no coordinator
     witness: Witness | None = None  # sent after a directive that contradicts it
     witness_version: NonNegativeInt | None = None  # of the witness that the box holds, or 0
     drift: DriftStatus = DriftStatus()
-    model_format: NonNegativeInt = 2  # the newest that the box loads, unless it runs 0.1.0
+    model_format: NonNegativeInt = 2  # the newest that the box loads
     hang_age_s: NonNegativeFloat | None = None  # since its server hung; 0 while it does
     # Of each model that has had labels, including the served one.
     earlier_counts: (
