@@ -9,8 +9,9 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | --- | --- |
 | A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
 | A user's PyTorch model is served in INT8 where that pays | [The runtime](model-runtime.md), [INT8](int8-by-default.md) |
-| A drift gets its own variant, and an early commit | [Variants](variants.md), [early commits](early-commits.md) |
+| A drift gets its own variant, and an early commit | [Variants](variants.md), [checkpoints](variant-checkpoints.md), [early commits](early-commits.md) |
 | A label names its frame by a token that is never issued twice | [Label tokens](label-tokens.md), [stored frames](stored-frames.md) |
+| Only a counted update uses up a label | [Label use](label-use.md) |
 | No box sees a step of fewer than three boxes, unless the operator says so | [Small steps](small-steps.md) |
 | Large models train only scales, shifts and heads | [Scales](scales.md), [the codec](update-codec.md) |
 | One controller splits leftover compute between tasks | [The controller](controller.md) |
@@ -56,6 +57,7 @@ Every entry follows, by subject.
 - [Early commits](early-commits.md)
 - [Variants inside a version](variants.md)
 - [Which rules of variants to keep](variant-rules.md)
+- [Returning a variant to its checkpoint](variant-checkpoints.md)
 - [The task weight controller](controller.md)
 - [Quantised updates and deltas](update-codec.md)
 
@@ -68,6 +70,7 @@ Every entry follows, by subject.
 - [A box's memory](box-memory.md)
 - [The label path](label-path.md)
 - [Label tokens](label-tokens.md)
+- [When a label is used up](label-use.md)
 - [Frames on disk for late labels](stored-frames.md)
 - [Reports, upload timing and retries](cellular-transfers.md)
 - [Variants within 400 kB a round](variant-downloads.md)

@@ -5,7 +5,7 @@
 **How it showed.** The faults hold round 1 open for 20 s. Boxes 2 and 3 get labels for round 2, crash, and boot
 about when the replicas recover. If they reported `nothing_new`, round 2 had too few contributors.
 
-**Cause.** A race exposed [the loss of labels' weight](bug-labels-after-the-stop.md). A rebooted box that first heard
+**Cause.** A race exposed [the loss of labels' weight](label-use.md). A rebooted box that first heard
 of round 2 counted its stored labels. One that still heard of round 1 started it, ran no step since its update was
 stored already, and cleared the counts when round 2 began.
 

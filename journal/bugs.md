@@ -10,7 +10,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
 - [After an agent's restart, the labels of its zero update added weight to a second round](bug-agent-restart-counts-labels-twice.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
-- [The alarms of a bad model that passed the gate outlasted its rollback (partly open)](bug-alarm-outlasts-a-rollback.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
@@ -100,7 +99,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Floats on another scale confirmed a model's datatype wrongly](bug-float-scale-confirms-datatype.md)
 - [`logsigmoid` in float64 lost ONNX Runtime and INT8](bug-float64-logsigmoid-lost-int8.md)
 - [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
-- [Labels from before a freeze added no weight if the box first connected during it](bug-freeze-discards-unassigned-labels.md)
 - [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
 - [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
 - [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
@@ -136,9 +134,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A database whose check was killed counted as intact](bug-killed-check-counts-as-intact.md)
 - [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
 - [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
-- [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
-- [Labels from before an agent's first directive counted in no round (partly open)](bug-labels-before-first-directive.md)
-- [A booted box's labels counted in no round if its model arrived in the next](bug-labels-before-first-job.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
 - [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
 - [A replica's catch-up took its peers to 4 GiB](bug-large-blob-copied-for-each-read.md)
@@ -254,7 +249,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
 - [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
 - [A replica never exited if SIGTERM arrived as its database check ended](bug-replica-ignores-sigterm-after-a-check.md)
-- [A slow first directive gave weight to a freeze's first labels](bug-reply-latency-shifts-freeze.md)
 - [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
 - [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
 - [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
@@ -263,7 +257,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
-- [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
 - [A box that restarted in an outage reported too rarely to resend its update (partly open)](bug-restarted-box-misses-returned-quorum.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
@@ -324,14 +317,12 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A round closed with no grace although slow uploads were arriving](bug-slow-uplink-gets-no-grace.md)
 - [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
 - [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
-- [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)
 - [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
 - [A version was served with a tensor of an earlier one](bug-stale-graph-constants.md)
 - [Stale connections made a ready majority refuse uploads](bug-stale-peer-connections.md)
 - [A majority confirmed stale reads](bug-stale-reads-confirmed.md)
 - [Concurrent changes of a box left a replica's tags stale](bug-stale-registry-cache.md)
 - [A stale selection let an old floor lower the version](bug-stale-selection-lowers-version.md)
-- [A box whose trainer got no CPU time had no weight](bug-starved-trainer-has-no-weight.md)
 - [Subnormal FP32 inputs made requests late](bug-subnormal-inputs.md)
 - [A surge evicted frames before their labels came](bug-surge-evicts-unlabelled-frames.md)
 - [A suspend moved the dates of earlier swaps](bug-suspend-moves-swaps.md)
@@ -354,7 +345,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
 - [Two sparse rows hid a constant that differed in each process](bug-two-rows-hide-a-random-constant.md)
-- [Labels from before the first directive counted in two rounds](bug-unassigned-labels-count-twice.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [A clean camera that moved to a variant without labels stayed there (partly open)](bug-unlabelled-camera-stays-on-variant.md)

@@ -77,7 +77,5 @@ Keeping labels for the remaining epochs makes no difference that these seeds res
 The first two attempts to reproduce the lost batch used a model with 44% accuracy, whose alarm never fired, and the third a night that only one box alarmed on.
 The late trainer looked like starvation alone, until a profile of the first step showed the import.
 
-This replaces the fixes in `bug-labels-after-the-stop.md`, `bug-labels-before-first-directive.md`, `bug-labels-before-first-job.md`,
-`bug-unassigned-labels-count-twice.md`, `bug-freeze-discards-unassigned-labels.md`, `bug-reply-latency-shifts-freeze.md` and
-`bug-restarted-agent-loses-checkpoint.md`. Two earlier fixes remain: labels too few for a step get one in the next round, and the agent keeps the whole weight of a box
+This replaces seven fixes of 0.4.0 that assigned labels to rounds around stops, freezes and restarts. Two earlier fixes remain: labels too few for a step get one in the next round, and the agent keeps the whole weight of a box
 whose trainer serving has starved.

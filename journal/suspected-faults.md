@@ -2,7 +2,7 @@
 
 An independent test of the operator's tools (a model) tried these before 0.4.0, on three cores of a loaded host. It showed five bugs:
 
-- [A rollback left a bad model's alarms](bug-alarm-outlasts-a-rollback.md). The suspicion was a false alarm after `publish`, but a model that was 11 to 36 points worse raised none on four boxes in about 20 s.
+- [A rollback left a bad model's alarms](variant-rules.md). The suspicion was a false alarm after `publish`, but a model that was 11 to 36 points worse raised none on four boxes in about 20 s.
 - [A `publish` revealed a small fleet's step](small-steps.md). Private variants were not run.
 - [A canary could not be withdrawn after 32 versions](bug-canary-cannot-be-withdrawn.md).
 - [`rotate authority` omitted the boxes from `enroll --output-dir`](bug-rotation-omits-output-directories.md).
