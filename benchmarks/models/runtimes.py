@@ -71,7 +71,7 @@ def measure_size(spec, weights, frames, side):
     )
     gc.freeze()  # as the server does
     module = model.backbone.create_module(weights).requires_grad_(False)
-    runtimes = {"pytorch": functools.partial(model.backbone.call_module, module)}
+    runtimes = {"pytorch": functools.partial(model.backbone.call_module, module, is_batched=True)}
     for name, version in (("fp32", weights), ("int8", {**weights, INT8_RANGES: candidate.ranges})):
         runtimes[name] = model.prepare(version).compute_features
         print(f"{side} px {name}: {measure_preparation(model, version, frames)}")

@@ -1,4 +1,4 @@
-"""A stored model whose rows depend on their batch answers each row as if it were alone."""
+"""A module whose rows depend on their batch answers each row as if it were alone."""
 
 import numpy as np
 import pytest
@@ -34,19 +34,23 @@ def assert_independent_rows(model, compute_features):
     [
         (lambda x: x - x.min(), "UINT8"),
         (lambda x: 8 * x if x.max() < 0.2 else x, "UINT8"),
+        (lambda x: 8 * x if 0.36 < x.mean() < 0.365 else x, "UINT8"),  # no probe has that mean
         (lambda x: x / x.size(0), "UINT8"),
         (lambda x: x + torch.arange(x.size(0))[:, None], "UINT8"),
         (lambda x: x / 255 if x.max() > 200 else x, "FP32"),
     ],
 )
-def test_stored_model_answers_each_row_alone(monkeypatch, function, datatype):
+def test_model_answers_and_trains_on_each_row_alone(monkeypatch, function, datatype):
     model = create_model(monkeypatch, function, datatype)
     weights = model.initialize_weights(0)
     assert_independent_rows(model, model.prepare(weights, 1).compute_features)
     assert_independent_rows(model, lambda inputs: model.compute_features(weights, inputs))
+    assert_independent_rows(
+        model, lambda inputs: model.backbone.run_forward(weights, inputs, False).features
+    )
 
 
-def test_dependence_that_only_a_later_version_shows_is_detected(monkeypatch):
+def test_dependence_that_only_a_later_version_shows_has_no_effect(monkeypatch):
     model = create_model(monkeypatch, lambda x: x - x.min(), initial_gain=0.0)
     weights = model.initialize_weights(0)
     model.prepare(weights, 1)
@@ -57,5 +61,7 @@ def test_dependence_that_only_a_later_version_shows_is_detected(monkeypatch):
 
 def test_independent_rows_share_one_pass(monkeypatch):
     model = create_model(monkeypatch, lambda x: x - x.amin(1, keepdim=True))
+    weights = model.initialize_weights(0)
+    assert model.backbone.is_batched(weights, 128)
     monkeypatch.delattr("mirabel.learning.model.factories.compute_rows_separately")
-    assert_independent_rows(model, model.prepare(model.initialize_weights(0), 1).compute_features)
+    assert_independent_rows(model, model.prepare(weights, 1).compute_features)

@@ -11,12 +11,13 @@ from torch import nn
 import mirabel
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.fitting import precision
+from mirabel.learning.fitting.certification import certify_model
 from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
 from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.runtime import onnx_int8
+from mirabel.learning.runtime.certificates import read_certificate
 from mirabel.learning.runtime.onnx_int8 import Calibration, compute_relative_error
-from mirabel.learning.runtime.torch_export import export_module
 from tests.support.commands import invoke_command
 
 SHAPE = (12, 12, 3)
@@ -163,7 +164,7 @@ def test_rounding_keeps_the_sum_of_taps_once_statistics_have_followed_a_dark_dri
     ranges = next(model.backbone.generate_int8_candidates(weights, FRAMES)).ranges
     frames, module = FRAMES // 16, model.backbone.create_module(weights).train()
     module.normalization.momentum = 1.0
-    model.backbone.call_module(module, frames)
+    model.backbone.call_module(module, frames, is_batched=True)
     weights = {**weights, **{name: tensor.numpy() for name, tensor in module.named_buffers()}}
     calibration = msgspec.json.decode(ranges.tobytes(), type=Calibration)
     format_1 = msgspec.json.encode(msgspec.structs.replace(calibration, format_version=1))
@@ -190,9 +191,12 @@ def test_a_convolution_over_the_whole_batch_gives_the_same_integers(monkeypatch)
 
 def test_the_inputs_constants_are_expanded_to_whole_rows():
     model, weights = load_model(Convnet)
-    graph = export_module(model.backbone.create_module(weights), FRAMES[:2].astype(np.float32))
-    shapes = [onnx.numpy_helper.to_array(item).tolist() for item in graph.proto.graph.initializer]
-    assert shapes == [[1, 12, 12, 3], [1, 3, 12, 12]]
+    graph = onnx.load_from_string(
+        read_certificate(certify_model(model, weights)[0], SHAPE).graph
+    ).graph
+    constants = {item.name: onnx.numpy_helper.to_array(item) for item in graph.initializer}
+    shapes = [constants[node.input[1]].tolist() for node in graph.node if node.op_type == "Expand"]
+    assert shapes == [[1, 12, 12, 3]]
 
 
 def test_auto_keeps_float32_if_the_kernels_fail_their_check(set_row_times, monkeypatch):

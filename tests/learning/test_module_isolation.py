@@ -134,17 +134,6 @@ def test_a_tensor_that_the_probe_does_not_reach_has_its_versions_value(load_mode
         np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 
-def test_a_graph_serves_every_version_that_has_its_constants(load_model):
-    class ShapeReader(DarkData):
-        def get_bias(self):
-            return self.adapter.data.type_as(self.layer.bias.data)[: self.layer.bias.data.size(0)]
-
-    model = load_model(ShapeReader)
-    for seed in (1, 2):
-        weights = draw_weights(model, seed) | {"adapter": np.ones(8, np.float32)}
-        assert model.prepare(weights).runtime == "onnxruntime"
-
-
 def add_through_view(values, change):
     values.view(-1, 2, 4)[:, 0].add_(change)
     return values
@@ -172,16 +161,10 @@ def add_to_one_half(values, change):
 
 
 @pytest.mark.parametrize(
-    ("add_change", "runtime"),
-    [
-        (add_through_view, "pytorch"),
-        (add_to_slice, "pytorch"),
-        (add_behind_view, "pytorch"),
-        (assign_to_slice, "onnxruntime"),
-        (add_to_one_half, "onnxruntime"),
-    ],
+    "add_change",
+    [add_through_view, add_to_slice, add_behind_view, assign_to_slice, add_to_one_half],
 )
-def test_an_in_place_write_that_no_probe_shows_is_served(load_model, add_change, runtime):
+def test_an_in_place_write_that_no_probe_shows_is_served(load_model, add_change):
     class DarkWrite(Dense):
         def forward(self, images):
             is_dark = images.flatten(1).amax(1, keepdim=True) == 0
@@ -191,7 +174,7 @@ def test_an_in_place_write_that_no_probe_shows_is_served(load_model, add_change,
     weights = draw_weights(model, 1)
     prepared, expected = model.prepare(weights), model.compute_features(weights, inputs)
     np.testing.assert_allclose(prepared.compute_features(inputs), expected, atol=1e-5)
-    assert prepared.runtime == runtime
+    assert prepared.runtime == "onnxruntime"
 
 
 class DarkRowCount(Dense):
@@ -226,7 +209,7 @@ def test_control_flow_that_depends_on_a_length_is_served_as_written(load_model, 
     model = load_model(module_type)
     weights, inputs = draw_weights(model, 1), np.concatenate([INPUTS, 0 * INPUTS] * 3)
     prepared, expected = model.prepare(weights), model.compute_features(weights, inputs)
-    assert (prepared.runtime == "onnxruntime") == (module_type is CheckedRowCount)
+    assert (prepared.runtime == "onnxruntime") == (module_type is not DarkRowCount)
     np.testing.assert_allclose(prepared.compute_features(inputs), expected, atol=1e-5)
 
 
@@ -296,9 +279,9 @@ class ConstantSize(ConstantIndices):
 @pytest.mark.parametrize(
     "module_type", [UnpackedConstant, ReshapedActivation, ConstantIndices, ConstantSize]
 )
-def test_a_module_that_a_trace_represents_is_served_by_its_graph(load_model, module_type):
+def test_a_module_with_unregistered_tensors_or_views_is_served(load_model, module_type):
     model = load_model(module_type)
     weights = draw_weights(model, 1)
     prepared, expected = model.prepare(weights), model.compute_features(weights, INPUTS)
-    assert prepared.runtime == "onnxruntime"
+    assert (prepared.runtime == "pytorch") == issubclass(module_type, ConstantIndices)
     np.testing.assert_allclose(prepared.compute_features(INPUTS), expected, atol=1e-5)

@@ -159,8 +159,8 @@ def compute_expected_features(module_type, weights):
     [
         (CachedTensor, "onnxruntime"),
         (FilledCache, "onnxruntime"),
-        (TracedRowCount, "pytorch"),
-        (InPlaceView, "pytorch"),
+        (TracedRowCount, "onnxruntime"),
+        (InPlaceView, "onnxruntime"),
         (DataAttribute, "pytorch"),
         (Closure, "onnxruntime"),
         (Alias, "pytorch"),
@@ -197,19 +197,6 @@ def test_amplified_rounding_errors_are_not_a_mismatch():
     assert model.prepare(draw_weights(model, 1)).runtime == "onnxruntime"
 
 
-def test_an_int8_version_whose_graph_is_stale_is_served_by_pytorch():
-    model = load_model(DataAttribute)
-    weights = model.initialize_weights(0)
-    weights = {
-        **weights,
-        INT8_RANGES: next(model.backbone.generate_int8_candidates(weights, INPUTS)).ranges,
-    }
-    assert model.prepare(weights).precision == "int8"
-    weights["adapter"] = np.full(8, 0.002, np.float32)  # less than the rounding error
-    prepared = model.prepare(weights)
-    assert (prepared.runtime, prepared.precision) == ("pytorch", "fp32")
-
-
 def test_integer_kernels_that_differ_from_the_quantized_model_are_not_used(monkeypatch, caplog):
     model = load_model(Dense)
     weights = model.initialize_weights(0)
@@ -227,7 +214,7 @@ def test_integer_kernels_that_differ_from_the_quantized_model_are_not_used(monke
     monkeypatch.setattr(OnnxSession, "__init__", create_saturating_session)
     prepared = model.prepare(weights)
     assert (prepared.runtime, prepared.precision) == ("onnxruntime", "fp32")
-    assert "integer kernels differ" in caplog.records[0].reason
+    assert "integer kernels differ" in caplog.records[-1].reason
 
 
 def test_a_module_that_pytorch_serves_fills_its_cache_before_threads_share_it(monkeypatch):
@@ -253,7 +240,7 @@ def test_the_probe_keeps_its_contrast_after_a_filter():
 
 
 def test_a_module_that_fails_on_one_row_is_refused():
-    with pytest.raises(InputError, match="a batch of 1 raised ValueError"):
+    with pytest.raises(InputError, match=r"\[1, 4, 6\].* raised ValueError"):
         load_model(SqueezeBeforeNormalization)
 
 

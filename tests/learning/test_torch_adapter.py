@@ -78,9 +78,9 @@ class OffsetModule(nn.Module):
         return images.mean(1) + self.offset
 
 
-class CenteringModule(nn.Module):
+class RandomModule(nn.Module):
     def forward(self, images):
-        return (images - images.mean(0)).flatten(1)
+        return nn.functional.dropout(images).flatten(1)
 
 
 def create_dense_module(*layers):
@@ -98,7 +98,7 @@ MODULE_FACTORIES = {
     "tied": lambda: nn.Sequential(*[nn.Linear(28, 28)] * 2, nn.Flatten()),
     "branching": BranchingModule,
     "batch_statistics": lambda: create_dense_module(nn.BatchNorm1d(8, track_running_stats=False)),
-    "centering": CenteringModule,
+    "random": RandomModule,
     "lazy": lambda: nn.LazyLinear(5),
     "wrong_shape": lambda: nn.Linear(5, 5),
 }
@@ -113,14 +113,18 @@ def load_named_model(name):
     return mirabel.load_model(mirabel.ModelSpec(tasks, f"{__name__}:create_named_backbone", name))
 
 
-@pytest.mark.parametrize("name", ["batch_statistics", "centering"])
-def test_a_backbone_whose_rows_depend_on_the_batch_is_refused(name):
-    with pytest.raises(InputError, match="depend on the other rows"):
-        load_named_model(name)
+def test_a_backbone_that_needs_the_statistics_of_a_batch_is_refused():
+    with pytest.raises(InputError, match="more than 1 value per channel"):
+        load_named_model("batch_statistics")
+
+
+def test_a_backbone_whose_features_are_random_is_refused():
+    with pytest.raises(InputError, match="or are random"):
+        load_named_model("random")
 
 
 def test_a_module_for_another_input_shape_is_an_input_error():
-    with pytest.raises(InputError, match=r"must map float32 \[2, 28, 28\]"):
+    with pytest.raises(InputError, match=r"must map float32 \[1, 28, 28\]"):
         load_named_model("wrong_shape")
     with pytest.raises(InputError, match="'weight' is uninitialised"):
         load_named_model("lazy")
@@ -141,7 +145,7 @@ def test_frozen_and_torchscript_backbones_train(name, data):
     ("name", "runtime"),
     [
         ("batch_norm", "onnxruntime"),
-        ("script", "onnxruntime"),
+        ("script", "pytorch"),
         ("offset", "onnxruntime"),
         ("tied", "onnxruntime"),
         ("attention", "onnxruntime"),
@@ -192,7 +196,7 @@ def test_ranges_of_another_graph_are_served_in_float32_and_say_so(model, data, c
         .replace(b"Conv", b"Cone")
     )
     prepared = model.prepare({**weights, INT8_RANGES: np.frombuffer(ranges, np.uint8)}, 1)
-    assert (prepared.precision, caplog.messages) == ("fp32", ["serving_in_fp32"])
+    assert (prepared.precision, caplog.messages[-1]) == ("fp32", "serving_in_fp32")
 
 
 def test_a_large_batch_runs_in_several_passes(model, data):
@@ -221,15 +225,18 @@ UNEXPORTABLE_PROGRAM = """
 import mirabel
 from torch import nn
 
-def create_module():
-    return nn.Sequential(nn.AdaptiveAvgPool2d(3), nn.Flatten(), nn.Linear(9, 4))
+class Branching(nn.Module):
+    def forward(self, images):
+        return (images if images.mean() > 0 else -images).flatten(1)
 
 spec = mirabel.ModelSpec((mirabel.TaskSpec("task", 2),), input_shape=(1, 8, 8))
-backbone = mirabel.TorchBackbone(create_module, spec)
+backbone = mirabel.TorchBackbone(Branching, spec)
 assert backbone.prepare(backbone.initialize_weights(0), 1).runtime == "pytorch"
 print("later")
 """
 
 
-def test_a_failed_export_prints_nothing():
-    assert subprocess.check_output([sys.executable, "-c", UNEXPORTABLE_PROGRAM]) == b"later\n"
+def test_a_failed_export_prints_only_its_warning():
+    command = [sys.executable, "-c", UNEXPORTABLE_PROGRAM]
+    output = subprocess.check_output(command, stderr=subprocess.STDOUT)
+    assert output == b"serving_with_pytorch\nlater\n"

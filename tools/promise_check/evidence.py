@@ -53,7 +53,7 @@ def read_export(path: Path, images: np.ndarray) -> Export:
     return Export(
         blake3.blake3(content).hexdigest(),
         model.compute_content_digest(weights),
-        model.INT8_TENSOR in weights,
+        model.has_int8_ranges(weights),
         model.get_markers(weights).copy(),
         model.compute_probabilities(weights, images),
     )

@@ -53,7 +53,7 @@ def compute_features(weights: Weights, images: np.ndarray) -> np.ndarray:
     if "layers.0.weight" not in weights:
         from tools.promise_check import convnet
 
-        is_int8 = INT8_TENSOR in weights
+        is_int8 = has_int8_ranges(weights)
         compute = convnet.compute_int8_features if is_int8 else convnet.compute_features
         return compute(weights, images).astype(np.float64)
     values = (images.reshape(len(images), -1) - 128.0) / 128
@@ -76,7 +76,15 @@ def compute_probabilities(weights: Weights, images: np.ndarray) -> dict[str, np.
 
 def compute_content_digest(weights: Weights) -> str:
     """Return a digest of the tensors alone, which does not depend on the file that held them."""
-    return blake3.blake3(b"".join(weights[name].tobytes() for name in sorted(weights))).hexdigest()
+    names = weights.keys() - (() if has_int8_ranges(weights) else {INT8_TENSOR})
+    return blake3.blake3(b"".join(weights[name].tobytes() for name in sorted(names))).hexdigest()
+
+
+def has_int8_ranges(weights: Weights) -> bool:
+    """In a float32 model, that tensor holds only the certificate."""
+    return INT8_TENSOR in weights and "ranges" in msgspec.json.decode(
+        weights[INT8_TENSOR].tobytes()
+    )
 
 
 def get_markers(weights: Weights) -> np.ndarray:

@@ -20,7 +20,7 @@ from mirabel.learning.fitting.acceptance import require_force
 from mirabel.learning.fitting.anchoring import anchor_model_file
 from mirabel.learning.fitting.initial_model import ModelSources
 from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
-from mirabel.learning.fitting.row_independence import check_row_independence
+from mirabel.learning.fitting.reproducibility import check_row_independence
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.quality import assess_model
 from mirabel.learning.model.spec import ModelSpec

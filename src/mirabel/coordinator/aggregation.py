@@ -28,6 +28,8 @@ from mirabel.learning.exchange.updates import (
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.fitting.certification import certify_model
+from mirabel.learning.model.backbone import CERTIFICATE
 from mirabel.learning.model.base_weights import ModelFiles, split_model
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import (
@@ -126,6 +128,8 @@ class ModelAggregator:
         with self._gate_lock:
             architecture = Architecture(self.read_architecture(content).tasks)
             data = self._load_closer(architecture, base.known_tasks).gate.get_data()
+        if CERTIFICATE not in weights:
+            weights, _ = certify_model(model, weights)
         converted, weights, note = anchor_model(model, weights, data, self.policy.training)
         return split_model(converted, weights), note
 

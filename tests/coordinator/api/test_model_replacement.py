@@ -8,7 +8,9 @@ from torch import nn
 from mirabel.common.errors import InputError, OperationError
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.fitting.certification import certify_model
 from mirabel.learning.fitting.precision import choose_precision
+from mirabel.learning.model.backbone import CERTIFICATE
 from mirabel.learning.model.base_weights import export_model
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
@@ -85,6 +87,13 @@ async def test_a_removed_class_needs_force_and_its_rows_count_as_wrong(replica, 
     assert publication["gate_accuracies"][first.name] == 0.75
 
 
+async def test_publish_certifies_a_model_that_was_written_in_python(torch_replica, tmp_path):
+    (tmp_path / "plain").write_bytes(MODEL.serialize(MODEL.initialize_weights(1)))
+    await run_command(torch_replica, "publish", tmp_path / "plain", "--force")
+    await run_command(torch_replica, "export", 2, "-o", tmp_path / "exported")
+    assert CERTIFICATE in MODEL.deserialize((tmp_path / "exported").read_bytes())
+
+
 async def test_the_fleet_keeps_its_precision_without_force(torch_replica, tmp_path):
     weights = choose_precision(MODEL, MODEL.initialize_weights(1), FRAMES, "int8").weights
     (tmp_path / "int8").write_bytes(MODEL.serialize(weights))
@@ -127,7 +136,8 @@ async def test_a_version_omits_the_metadata_that_fit_adds(torch_replica, tmp_pat
     fit_model(tmp_path, "--image-size", 8, "--precision", "fp32")
     await run_command(torch_replica, "publish", tmp_path / "next")
     await run_command(torch_replica, "export", 2, "-o", tmp_path / "stored")
-    assert (tmp_path / "stored").read_bytes() == (tmp_path / "current").read_bytes()
+    weights, _ = certify_model(MODEL, MODEL.deserialize((tmp_path / "current").read_bytes()))
+    assert (tmp_path / "stored").read_bytes() == MODEL.serialize_version(weights)
 
 
 def test_fit_does_not_guess_the_image_size_of_a_model_file(tmp_path):

@@ -13,6 +13,7 @@ from mirabel.harness.data.cache import get_cached_directory
 from mirabel.harness.data.sources import DataSettings, Part, Source, draw_part, open_source
 from mirabel.learning.datasets.datasets import read_dataset_for_model, write_dataset
 from mirabel.learning.fitting.anchoring import anchor_model_file
+from mirabel.learning.fitting.certification import certify_model
 from mirabel.learning.fitting.initial_model import ModelSources, create_weights, read_model_inputs
 from mirabel.learning.fitting.initial_training import (
     INITIAL_TRAINING,
@@ -140,4 +141,5 @@ def _create_assets(
     validation = draw_part(source, Part.VALIDATION, _VALIDATION_ROWS_PER_TASK)
     write_dataset(directory / "validation.npz", model.spec, validation)
     weights = train_initial_model(model, draw_initial_data(source), seed, step_count)
+    weights, _ = certify_model(model, weights)
     (directory / "model.safetensors").write_bytes(model.serialize_version(weights))

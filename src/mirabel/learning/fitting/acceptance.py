@@ -8,7 +8,7 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.fitting.initial_model import ModelInputs
-from mirabel.learning.model.backbone import INT8_RANGES, PreparedBackbone, Weights
+from mirabel.learning.model.backbone import CERTIFICATE, INT8_RANGES, PreparedBackbone, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model, PreparedModel
@@ -36,8 +36,9 @@ def require_force(defects: Iterable[str], force: bool) -> None:
 def is_unchanged(inputs: ModelInputs, weights: Weights) -> bool:
     """Return whether `weights` are those of the model file that was read."""
     previous = inputs.previous[1] if inputs.previous else {}
-    return previous.keys() == weights.keys() and all(
-        np.array_equal(previous[name], tensor) for name, tensor in weights.items()
+    names = weights.keys() - {CERTIFICATE}
+    return previous.keys() - {CERTIFICATE} == names and all(
+        np.array_equal(previous[name], weights[name]) for name in names
     )
 
 
@@ -87,7 +88,7 @@ def find_runtime_defects(prepared: PreparedModel, data: LabelledData | None) -> 
     if changed_count > _CHANGED_ANSWER_COUNT_MAX:
         yield (
             f"ONNX Runtime and PyTorch answer {changed_count} of {len(inputs)} rows differently, "
-            f"so an operator of {model.spec.factory} is exported wrongly for these inputs"
+            f"so an operator of {model.spec.factory} is translated wrongly for these inputs"
         )
 
 

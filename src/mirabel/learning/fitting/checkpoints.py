@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError, create_read_error
-from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
+from mirabel.learning.model.backbone import CERTIFICATE, INT8_RANGES, Array, Weights
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import (
@@ -99,7 +99,7 @@ def import_backbone(model: Model, checkpoint: Checkpoint) -> tuple[dict[str, Arr
                 f"{model.tensor_types[name]}; check --model"
             )
         weights[name] = convert_tensor(checkpoint, keys_by_name[name], initial.dtype)
-    used_names = names_by_key.keys() | {HEAD_WEIGHT, HEAD_BIAS, INT8_RANGES}
+    used_names = names_by_key.keys() | {HEAD_WEIGHT, HEAD_BIAS, INT8_RANGES, CERTIFICATE}
     return weights, sorted(tensors.keys() - used_names)
 
 

@@ -19,6 +19,7 @@ from mirabel.learning.datasets.datasets import (
     read_dataset_for_model,
 )
 from mirabel.learning.datasets.label_tables import normalize_task_name
+from mirabel.learning.fitting.certification import certify_model
 from mirabel.learning.fitting.checkpoints import (
     Checkpoint,
     convert_tensor,
@@ -29,7 +30,6 @@ from mirabel.learning.fitting.head_fitting import Head, concatenate_heads, fit_m
 from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT, train_initial_model
 from mirabel.learning.fitting.input_datatype import check_input_datatype
 from mirabel.learning.fitting.precision import Precision, choose_precision
-from mirabel.learning.fitting.row_independence import check_row_independence
 from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import (
@@ -179,7 +179,9 @@ def create_weights(
     # Initial weights can hide this, for example behind a scale that starts at zero.
     if defect := find_row_dependence(model.spec, model.backbone, weights):
         raise InputError(f"model {model.spec.factory!r}: {defect}")
-    check_row_independence(model, weights, inputs.data or inputs.validation)
+    weights, notes = certify_model(model, weights)
+    for line in notes.splitlines():
+        print_line(line)
     if inputs.precision is None:
         ranges = inputs.int8_ranges
         return weights if ranges is None else {**weights, INT8_RANGES: ranges}

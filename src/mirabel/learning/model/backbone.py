@@ -15,6 +15,8 @@ Weights = Mapping[str, Array]
 # A model that has this tensor is served in 8-bit integers. It holds `Int8Candidate.ranges`,
 # and passes unchanged from each version to the next, as a buffer does.
 INT8_RANGES = "int8.ranges"
+# Holds `Certification.content`, so that no node needs to repeat that work. It passes on likewise.
+CERTIFICATE = "backbone.certificate"
 
 
 class FactoredGradient(NamedTuple):
@@ -81,6 +83,19 @@ class PreparableBackbone(Backbone, Protocol):
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
         """Runs beside the serving thread, so it must not hold the GIL for long."""
+
+
+class Certification(NamedTuple):
+    content: Array  # the tensor `CERTIFICATE`
+    note: str  # tells the operator how the model is served and trained, and why
+
+
+@runtime_checkable
+class CertifiableBackbone(PreparableBackbone, Protocol):
+    """A backbone whose rows are independent by construction, so that no probe checks them."""
+
+    def certify(self, weights: Weights) -> Certification:
+        """Examine the architecture. The first call takes seconds."""
 
 
 class Int8Candidate(NamedTuple):

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import safetensors.numpy
 
 from mirabel.common.files import compute_digest
 from mirabel.learning.model import model_files
@@ -32,9 +31,7 @@ def split_model(model: Model, weights: Weights) -> ModelFiles:
     if not model.trains_scales:
         return ModelFiles(model.serialize_version(weights))
     base_names = weights.keys() - model.parameter_shapes.keys()
-    base_content = safetensors.numpy.save(
-        {name: np.asarray(weights[name], order="C") for name in base_names}
-    )
+    base_content = model_files.encode_tensors({name: weights[name] for name in base_names})
     digest = np.frombuffer(bytes.fromhex(compute_digest(base_content)), np.uint8)
     return ModelFiles(
         model.serialize_version({**weights, model_files.BASE_DIGEST: digest}), base_content

@@ -9,7 +9,13 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.model.backbone import Array, Backbone, FloatArray, Weights
+from mirabel.learning.model.backbone import (
+    Array,
+    Backbone,
+    CertifiableBackbone,
+    FloatArray,
+    Weights,
+)
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model_files import TensorType, get_tensor_types
 from mirabel.learning.model.spec import ModelSpec
@@ -58,7 +64,9 @@ def create_checked_backbone(spec: ModelSpec) -> CheckedBackbone:
     weights = backbone.initialize_weights(0)
     for defect in _find_defects(spec, backbone, weights):
         raise InputError(f"model {spec.factory!r}: {defect}")
-    is_dependent = has_batch_dependence(spec, functools.partial(backbone.compute_features, weights))
+    is_dependent = not isinstance(backbone, CertifiableBackbone) and has_batch_dependence(
+        spec, functools.partial(backbone.compute_features, weights)
+    )
     return CheckedBackbone(backbone, get_tensor_types(weights), is_dependent)
 
 
@@ -68,19 +76,6 @@ def create_probe_inputs(spec: ModelSpec, row_count: int) -> Array:
     values = np.random.default_rng(0).random(shape, np.float32)
     values *= np.linspace(1, 0.3, row_count, dtype=np.float32).reshape(-1, *[1] * (len(shape) - 1))
     return (values * 255).astype(np.uint8) if spec.input_datatype == "UINT8" else values
-
-
-def create_varied_inputs(spec: ModelSpec, row_count: int) -> list[Array]:
-    """Return batches with what `create_probe_inputs` lacks: an offset, zeros and negative values.
-
-    They may be outside a model's domain, so that it raises an exception or returns NaN for them.
-    """
-    generator, shape = np.random.default_rng(1), (row_count, *spec.input_shape)
-    noise, is_zero = generator.random(shape, np.float32), generator.random(shape) < 0.5
-    batches = [0.5 + noise / 2, np.where(is_zero, 0, noise)]
-    if spec.input_datatype == "UINT8":
-        return [(batch * 255).astype(np.uint8) for batch in batches]
-    return [*batches, 8 * noise - 4, np.where(is_zero, 0, 4 - 8 * noise)]
 
 
 def are_features_close(actual: Array, expected: Array) -> bool:
@@ -103,7 +98,7 @@ def find_row_dependence(spec: ModelSpec, backbone: Backbone, weights: Weights) -
 
 
 def has_batch_dependence(spec: ModelSpec, compute_features: Callable[[Array], FloatArray]) -> bool:
-    """Detect what `find_row_dependence` misses, and earlier releases have therefore stored.
+    """Probe a backbone in NumPy, whose code cannot be certified, for a breach of its contract.
 
     A row near zero is paired with extreme ones. Their batch's statistic differs from one row's own,
     and so does its comparison with any threshold between the two.

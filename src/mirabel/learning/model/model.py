@@ -15,6 +15,7 @@ from mirabel.learning.model import factories, low_rank, model_files, scales
 from mirabel.learning.model.backbone import (
     Array,
     Backbone,
+    CertifiableBackbone,
     FloatArray,
     PreparableBackbone,
     PreparedBackbone,
@@ -194,9 +195,10 @@ class Model(TaskHeads):
         """Each version is checked, since a scale that starts at zero hides a dependence."""
         if self._checked_backbone.is_batch_dependent:
             return True
-        if self.spec.factory.startswith(_BUILT_IN_FACTORY_PREFIX):
+        is_built_in = self.spec.factory.startswith(_BUILT_IN_FACTORY_PREFIX)
+        if is_built_in or isinstance(self.backbone, CertifiableBackbone):
             return False
-        # INT8 can amplify rounding errors, so the slower backbone confirms a positive result.
+        # A runtime can amplify rounding errors, so the backbone confirms a positive result.
         confirm = functools.partial(self.backbone.compute_features, folded)
         functions = (prepared.compute_features, confirm)
         return all(factories.has_batch_dependence(self.spec, function) for function in functions)

@@ -6,7 +6,9 @@ it, so that every release rebuilds the same bytes from a delta. A format 1 file 
 version may also state its input, in a field that older releases ignore.
 """
 
+import base64
 import math
+import re
 from collections.abc import Mapping
 from mmap import mmap
 from typing import Any, Literal, NamedTuple
@@ -18,7 +20,7 @@ import safetensors.numpy
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
-from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
+from mirabel.learning.model.backbone import CERTIFICATE, INT8_RANGES, Array, Weights
 from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import FourthChannel, ModelSpec, Tasks, TaskSpec
 
@@ -33,6 +35,12 @@ UNTRAINED_CLASSES_KEY = "mirabel.untrained_classes"
 # In format 3, a file with this tensor holds only the parameters. The tensor is the digest of the
 # base file, which has the others, and it passes unchanged from each version to the next.
 BASE_DIGEST = "base.digest"
+
+# Release 0.4.0 refuses a file with an unknown tensor, and drops other metadata when it applies a
+# delta. So a file has `CERTIFICATE` as the first member of the JSON object in `INT8_RANGES`, where
+# that release ignores it. Without ranges, the object has a version that it serves in float32.
+_CERTIFICATE_PATTERN = re.compile(rb'\{"certificate":"([A-Za-z0-9+/]*={0,2})",')
+_NO_RANGES = b'{"format_version":0}'
 
 _LENGTH_BYTES = 8
 _METADATA_KEY = "mirabel"
@@ -125,10 +133,18 @@ def encode_model(
             else _Format2(tasks=tasks, input=input_type, fourth_channel=channel)
         )
     # safetensors writes metadata keys in hash order, so a version has only one.
-    return safetensors.numpy.save(
-        {name: np.asarray(tensor, order="C") for name, tensor in weights.items()},
-        metadata={_METADATA_KEY: msgspec.json.encode(description).decode(), **(metadata or {})},
-    )
+    metadata = {_METADATA_KEY: msgspec.json.encode(description).decode(), **(metadata or {})}
+    return encode_tensors(weights, metadata)
+
+
+def encode_tensors(weights: Weights, metadata: dict[str, str] | None = None) -> bytes:
+    tensors = {name: np.asarray(tensor, order="C") for name, tensor in weights.items()}
+    if (certificate := tensors.pop(CERTIFICATE, None)) is not None:
+        ranges = tensors[INT8_RANGES].tobytes() if INT8_RANGES in tensors else _NO_RANGES
+        if ranges.startswith(b"{"):
+            member = b'{"certificate":"%s",' % base64.b64encode(certificate.tobytes())
+            tensors[INT8_RANGES] = np.frombuffer(member + ranges[1:], np.uint8)
+    return safetensors.numpy.save(tensors, metadata=metadata)
 
 
 def decode_metadata(buffer: Bytes | mmap) -> dict[str, str]:
@@ -189,6 +205,8 @@ def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
         offset = end
     if offset != len(buffer):
         raise InvalidModelError(f"the file has {len(buffer) - offset} bytes after its last tensor")
+    if INT8_RANGES in tensors:
+        tensors |= _split_certificate(tensors.pop(INT8_RANGES))
     return tensors
 
 
@@ -205,9 +223,19 @@ def find_tensor_mismatch(weights: Weights, expected: Mapping[str, TensorType]) -
     for name, tensor_type in expected.items():
         if actual.get(name) != tensor_type:
             return f"tensor {name!r} is {actual.get(name, 'missing')}, expected {tensor_type}"
-    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES, BASE_DIGEST}:
+    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES, CERTIFICATE, BASE_DIGEST}:
         return f"the model has no tensor {min(unknown_names)[:80]!r}"
     return None
+
+
+def _split_certificate(tensor: Array) -> dict[str, Array]:
+    match = _CERTIFICATE_PATTERN.match(content := tensor.tobytes())
+    if match is None or len(match[1]) % 4:
+        return {INT8_RANGES: tensor}
+    parts = {CERTIFICATE: base64.b64decode(match[1]), INT8_RANGES: b"{" + content[match.end() :]}
+    return {
+        name: np.frombuffer(part, np.uint8) for name, part in parts.items() if part != _NO_RANGES
+    }
 
 
 def _decode_header(buffer: Bytes | mmap) -> tuple[dict[str, Any], int]:

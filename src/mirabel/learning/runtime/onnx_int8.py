@@ -14,7 +14,8 @@ import numpy as np
 import onnx
 
 from mirabel.learning.model.backbone import Array, Weights
-from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
+from mirabel.learning.runtime.int8_names import match_activations, match_layers
+from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession, list_used_nodes
 
 Ranges = dict[str, tuple[float, float]]
 
@@ -48,10 +49,10 @@ def create_int8_session(
 ) -> OnnxSession:
     """Raise `ValueError` if the calibration is that of another graph, or if this CPU's integer
     kernels do not compute the quantised model on `probe`."""
-    calibration = _rename_output(msgspec.json.decode(calibration_json, type=Calibration), graph)
+    calibration = _rename_values(msgspec.json.decode(calibration_json, type=Calibration), graph)
     int8_graph = Int8Graph(graph, calibration.layers)
     if set(int8_graph.layer_names) != set(calibration.layers):
-        raise ValueError("the INT8 ranges were measured with another module or PyTorch version")
+        raise ValueError("the INT8 ranges were measured with another module")
     proto, tensors = int8_graph.quantize_weights(weights, calibration)
     session = OnnxSession(proto, tensors, thread_count)
     (expected,) = OnnxSession(proto, tensors, 1, is_optimized=False).compute_outputs(probe)
@@ -61,29 +62,19 @@ def create_int8_session(
     return session
 
 
-def _rename_output(calibration: Calibration, graph: OnnxGraph) -> Calibration:
-    """Only the output is named by a serial number, which each of `torch_operators` increments."""
-    output_name = graph.proto.graph.output[0].name
-    serial_numbers = set(filter(str.isdigit, [*calibration.layers, *calibration.ranges]))
-    serial_numbers -= {name for node in graph.proto.graph.node for name in node.output}
-    if len(serial_numbers) != 1 or not output_name.isdigit():
-        return calibration
-    names = dict.fromkeys(serial_numbers, output_name)
+def _rename_values(calibration: Calibration, graph: OnnxGraph) -> Calibration:
+    complete = Int8Graph(graph, None)
+    layer_names = match_layers(calibration.layers, complete.layer_names)
+    range_names = match_activations(calibration.ranges, complete.range_names)
     return msgspec.structs.replace(
         calibration,
-        layers=[names.get(name, name) for name in calibration.layers],
-        ranges={names.get(name, name): limits for name, limits in calibration.ranges.items()},
+        layers=[layer_names.get(name, name) for name in calibration.layers],
+        ranges={new: calibration.ranges[stored] for stored, new in range_names.items()},
     )
 
 
 def compute_relative_error(actual: Array, expected: Array) -> float:
     return float(np.linalg.norm(actual - expected) / (np.linalg.norm(expected) or 1))
-
-
-def _list_input_names(node: onnx.NodeProto) -> list[str]:
-    """Include the names that the subgraph of a `Loop` or an `If` reads."""
-    inner_nodes = (inner for attribute in node.attribute for inner in attribute.g.node)
-    return [*node.input, *(name for inner in inner_nodes for name in _list_input_names(inner))]
 
 
 class Int8Graph:
@@ -93,7 +84,6 @@ class Int8Graph:
         self._selected_names = layer_names
         self._stored_names = set(graph.tensor_names)
         self._consumers: dict[str, list[onnx.NodeProto]] = defaultdict(list)
-        self._subgraph_input_names: set[str] = set()  # these are read without rounding
         self._transposed_names: dict[str, str] = {}  # stored matrices, by their transpose
         self._layers: dict[str, _Layer] = {}  # by the node's output
         # Each rounded activation, and the activation whose range it has.
@@ -101,7 +91,6 @@ class Int8Graph:
         for node in graph.proto.graph.node:
             for name in node.input:
                 self._consumers[name].append(node)
-            self._subgraph_input_names.update(_list_input_names(node)[len(node.input) :])
         for node in graph.proto.graph.node:
             self._plan_node(node)
 
@@ -129,20 +118,14 @@ class Int8Graph:
         for node in source.node:
             if layer := self._layers.get(node.output[0]):
                 output = (layer.normalization or node).output[0]
-                keeps_float_output = output in self._subgraph_input_names
-                builder.add_layer(layer, None if keeps_float_output else self._skip_relu(output))
+                builder.add_layer(layer, self._skip_relu(output))
             elif node.output[0] not in folded:
                 builder.add_node(node)
         proto = onnx.ModelProto()
         proto.CopyFrom(self._graph.proto)
         del proto.graph.node[:]
-        # The runtime would also run the nodes whose results are no longer read.
-        used_names, nodes = {source.output[0].name}, []
-        for node in reversed(builder.nodes):
-            if not used_names.isdisjoint(node.output):
-                used_names.update(_list_input_names(node))
-                nodes.append(node)
-        proto.graph.node.extend(reversed(nodes))
+        proto.graph.node.extend(list_used_nodes(builder.nodes, source.output[0].name))
+        used_names = {name for node in proto.graph.node for name in node.input}
         proto.graph.initializer.extend(builder.constants)
         tensors = {name: weights[name] for name in self._graph.tensor_names if name in used_names}
         return proto, tensors | builder.tensors
@@ -181,8 +164,6 @@ class Int8Graph:
         )
         if not is_layer or not self._stored_names.issuperset(node.input[1:]):
             return None
-        if node.output[0] in self._subgraph_input_names:  # folding would remove that value
-            return _Layer(node, node.input[1:])
         normalization = self._find_only_consumer(node.output[0], "BatchNormalization")
         if normalization and not self._stored_names.issuperset(normalization.input[1:]):
             normalization = None
@@ -226,11 +207,8 @@ class _GraphBuilder:
                 ),
             ]
 
-    def add_layer(self, layer: _Layer, rounded_name: str | None) -> None:
-        """`rounded_name` is the layer's output, or that of the ReLU that follows it.
-
-        It is `None` if the output must not be clipped to that activation's range.
-        """
+    def add_layer(self, layer: _Layer, rounded_name: str) -> None:
+        """`rounded_name` is the layer's output, or that of the ReLU that follows it."""
         node, tensor_names, normalization = layer
         kernel, *biases = (self._weights[name] for name in tensor_names)
         bias = biases[0] if biases else np.zeros(len(kernel), np.float32)
@@ -247,8 +225,7 @@ class _GraphBuilder:
         levels, scales = _round_kernel(kernel, gain, scales_min, self._diffuses_errors)
         output = (normalization or node).output[0]
         is_batched = (
-            rounded_name is not None
-            and levels.ndim == 4
+            levels.ndim == 4
             and levels.nbytes > _CACHED_KERNEL_BYTES_MAX
             and "pads" in _get_attributes(node)
         )
@@ -265,7 +242,7 @@ class _GraphBuilder:
         copy = onnx.NodeProto()
         copy.CopyFrom(node)
         copy.input[1:], copy.output[0] = operands, output
-        if is_batched and rounded_name:
+        if is_batched:
             self._add_batch_convolution(copy, rounded_name)
         else:
             self.add_node(copy)

@@ -2,6 +2,7 @@
 
 import functools
 import os
+from collections.abc import Sequence
 
 import numpy as np
 import onnx
@@ -14,6 +15,7 @@ os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 import onnxruntime
 
 INPUT_NAME = "mirabel.inputs"
+OUTPUT_NAME = "0"  # in stored INT8 ranges, the output is the only name that is a number
 
 _LOG_FATAL_ONLY = 4  # errors arrive as exceptions
 
@@ -25,7 +27,6 @@ class OnnxGraph:
         self.proto = onnx.load_from_string(content)
         self.tensor_names = [entry.name for entry in self.proto.graph.input[1:]]
         del self.proto.graph.input[1:]
-        _expand_input_operands(self.proto.graph)
 
     def create_session(
         self, weights: Weights, thread_count: int, is_optimized: bool = True
@@ -78,28 +79,14 @@ class OnnxSession:
         return outputs
 
 
-def _expand_input_operands(graph: onnx.GraphProto) -> None:
-    """Give the constants that normalise the input the shape of a whole row.
-
-    The runtime makes one call for each run of the last axis. With three colour channels there,
-    `(images - mean) / deviation` took a sixth of ResNet-18's time in INT8.
-    """
-    shapes = {INPUT_NAME: [axis.dim_value for axis in graph.input[0].type.tensor_type.shape.dim]}
-    shapes[INPUT_NAME][0] = 1
-    expansions = []
-    for index, node in enumerate(graph.node):
-        if not node.input or (shape := shapes.get(node.input[0])) is None:
-            continue
-        if node.op_type == "Transpose" and len(node.attribute[0].ints) == len(shape):
-            shapes[node.output[0]] = [shape[axis] for axis in node.attribute[0].ints]
-        elif node.op_type in ("Add", "Sub", "Mul", "Div"):
-            shapes[node.output[0]], name = shape, f"{node.output[0]}/operand"
-            graph.initializer.append(onnx.numpy_helper.from_array(np.array(shape), f"{name}/shape"))
-            expansion = onnx.helper.make_node("Expand", [node.input[1], f"{name}/shape"], [name])
-            node.input[1] = name
-            expansions.append((index, expansion))
-    for index, expansion in reversed(expansions):
-        graph.node.insert(index, expansion)
+def list_used_nodes(nodes: Sequence[onnx.NodeProto], output_name: str) -> list[onnx.NodeProto]:
+    """The runtime would also run the nodes whose results are not read."""
+    used_names, used_nodes = {output_name}, []
+    for node in reversed(nodes):
+        if node.output[0] in used_names:
+            used_names.update(node.input)
+            used_nodes.append(node)
+    return used_nodes[::-1]
 
 
 @functools.cache

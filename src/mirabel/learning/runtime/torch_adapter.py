@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import logging
-import math
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -13,32 +12,27 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import (
-    INT8_RANGES,
     Array,
+    Certification,
     FloatArray,
     ForwardPass,
     Int8Candidate,
     PreparedBackbone,
     Weights,
 )
-from mirabel.learning.model.factories import (
-    are_features_close,
-    create_probe_inputs,
-    create_varied_inputs,
-)
+from mirabel.learning.model.factories import are_features_close, create_probe_inputs
 from mirabel.learning.model.scales import Anchoring, ScaledLayer, ScaledNetwork
 from mirabel.learning.model.spec import ModelSpec
 
 try:
     import torch
 
-    from mirabel.learning.runtime import torch_modules, torch_scales
+    from mirabel.learning.runtime import certificates, torch_modules, torch_rows, torch_scales
     from mirabel.learning.runtime.int8_calibration import generate_candidates
-    from mirabel.learning.runtime.onnx_int8 import create_int8_session
+    from mirabel.learning.runtime.onnx_builder import UnsupportedModuleError
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
-    from mirabel.learning.runtime.torch_constants import compute_constant_digests
-    from mirabel.learning.runtime.torch_export import export_module
-    from mirabel.learning.runtime.torch_operators import has_atan2
+    from mirabel.learning.runtime.torch_batching import find_batching_refusal
+    from mirabel.learning.runtime.torch_export import export_graph
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
         count_multiply_adds,
@@ -51,9 +45,6 @@ logger = logging.getLogger(__name__)
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
 _BLOCK_SIDE = 8
-_FLAT_LEVELS = (29, 55, 105, 130, 171, 205, 235)
-_VARIED_VALUE_COUNT_MIN = 256  # input values in each batch of `create_varied_inputs`
-_VARIED_TOLERANCE = 1e-3  # relative to the largest feature of such a batch
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 
 
@@ -64,17 +55,19 @@ class TorchBackbone:
     trained. Afterwards batch-norm statistics are constant and dropout is off, and parameters with
     `requires_grad=False` are treated as buffers throughout.
 
-    It trains in PyTorch. A version is served by ONNX Runtime if that computes the same features
-    as a fresh module with its weights.
+    Each row gets the features that the module computes for that row alone. ONNX Runtime serves a
+    module whose operators are on the allowlist, and PyTorch any other, under `vmap`. It trains in
+    PyTorch, also under `vmap` unless its batched pass is certified to keep the rows apart.
     """
 
     def __init__(self, create_module: Callable[[], Any], spec: ModelSpec) -> None:
         self._module_factory = create_module
         self._spec = spec
         self._input_scale = 1 / 255 if spec.input_datatype == "UINT8" else 1.0
-        self._export_lock = threading.Lock()
-        self._export: OnnxGraph | str | None = None  # a string says why there is no graph
-        self._constant_digests: list[bytes] = []  # of the module that was exported
+        # These two describe the architecture. They come from a model's certificate if it has one.
+        self._graph: bytes | str | None = None  # a string says why there is no graph
+        self._batching_refusal: str | None = None
+        self._graph_lock = threading.Lock()
         module = self._create_seeded_module(0)
         _check_module(module, spec)
         weights = _copy_weights(module)
@@ -121,10 +114,17 @@ class TorchBackbone:
             return torch_modules.rebuild_module(lambda: module, weights)
         return torch_modules.copy_template(self._template, weights)
 
-    def call_module(self, module: Any, inputs: Array) -> Any:
-        features = module(torch.from_numpy(self._scale_inputs(inputs)))
-        # A module that ends in `squeeze()` drops the axis of a single row.
-        return features[None] if len(inputs) == features.ndim == 1 else features
+    def is_batched(self, weights: Weights, row_count: int) -> bool:
+        """Return whether a training pass may give the module that many rows at once."""
+        return row_count <= torch_rows.BATCHED_ROW_COUNT_MAX and not self._get_batching_refusal(
+            weights
+        )
+
+    def call_module(self, module: Any, inputs: Array, is_batched: bool = False) -> Any:
+        tensor = torch.from_numpy(self._scale_inputs(inputs))
+        if is_batched and len(inputs) > 1:
+            return module(tensor)
+        return torch_rows.call_on_rows(module, tensor)
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
         module = self.create_module(weights)
@@ -133,6 +133,8 @@ class TorchBackbone:
         return features
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
+        # Version 1 needs whole batches for its batch-norm statistics.
+        is_batched = update_buffers or self.is_batched(weights, len(inputs))
         module = self.create_module(weights)
         tensors = torch_modules.get_tensors(module)
         if update_buffers:
@@ -140,12 +142,13 @@ class TorchBackbone:
             for name in self.buffer_names:
                 tensors[name].data = torch.from_numpy(weights[name])
         parameters = {name: tensors[name] for name in self._parameter_names}
-        return run_traced_forward(module, parameters, lambda: self.call_module(module, inputs))
+        run_module = functools.partial(self.call_module, module, inputs, is_batched)
+        return run_traced_forward(module, parameters, run_module, is_batched)
 
     def find_scaled_layers(
         self, weights: Weights, batch_norm_only: bool
     ) -> tuple[ScaledLayer, ...]:
-        inputs = create_probe_inputs(self._spec, 2)
+        inputs = create_probe_inputs(self._spec, 1)
         return torch_scales.find_scaled_layers(self, weights, inputs, batch_norm_only)
 
     def measure_anchors(
@@ -158,45 +161,50 @@ class TorchBackbone:
 
     @functools.cached_property
     def multiply_add_count(self) -> int:
-        weights, inputs = self._zero_weights, create_probe_inputs(self._spec, 2)
-        return count_multiply_adds(lambda: self.compute_features(weights, inputs)) // len(inputs)
+        weights, inputs = self._zero_weights, create_probe_inputs(self._spec, 1)
+        return count_multiply_adds(lambda: self.compute_features(weights, inputs))
+
+    def certify(self, weights: Weights) -> Certification:
+        graph, refusal = self._get_graph(weights), self._get_batching_refusal(weights)
+        parts = (b"", graph) if isinstance(graph, str) else (graph, "")
+        certificate = certificates.Certificate(self._spec.input_shape, *parts, refusal)
+        return Certification(certificates.encode_certificate(certificate), certificate.describe())
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
-        """The first call also exports the module, which holds the GIL for tens of milliseconds."""
-        graph = self._get_export(weights)
+        """Without a certificate that suits the module, the first call also exports it."""
+        with self._graph_lock:
+            if self._graph is None and (prepared := self._adopt_graph(weights, thread_count)):
+                return prepared
+        graph = self._get_graph(weights)
         if isinstance(graph, str):
             return self._prepare_module(weights, thread_count, graph)
         try:
             return self._prepare_session(graph, weights, thread_count)
         except Exception as error:  # the runtime's exceptions share no narrower base class
-            return self._prepare_module(weights, thread_count, _describe_error(error))
+            return self._prepare_module(weights, thread_count, certificates.describe_error(error))
 
     def generate_int8_candidates(self, weights: Weights, inputs: Array) -> Iterator[Int8Candidate]:
-        graph = self._get_export(weights)
+        graph = self._get_graph(weights)
         if not isinstance(graph, str):
-            yield from generate_candidates(graph, weights, self._scale_inputs(inputs))
+            yield from generate_candidates(OnnxGraph(graph), weights, self._scale_inputs(inputs))
 
     def _probe_module(self, module: Any, initial_weights: Weights) -> tuple[Any, int]:
         """Return a template, or `None` if its copies differ from `module`, and the feature count.
 
-        A copy misses what reaches a tensor through a closure or an alias. Only other weights than
+        A copy misses a tensor that the module reaches through a global. Only other weights than
         the initial ones show that, so `module` holds others until this returns.
         """
         weights = _perturb_weights(initial_weights)
-        inputs = create_probe_inputs(self._spec, 2)
-        try:
-            template = torch_modules.create_template(module)
-            copy = torch_modules.copy_template(template, weights)
-            actual, digests = self._run_module(copy, inputs), self._compute_constant_digests(copy)
-        except Exception:  # a fault of the module itself is raised again below
-            template, actual, digests = None, np.empty(0, np.float32), []
+        inputs = create_probe_inputs(self._spec, 1)
+        template, actual = None, np.empty(0, np.float32)
+        if not torch_modules.has_hidden_reference(module):
+            with contextlib.suppress(Exception):  # a fault of the module is raised again below
+                template = torch_modules.create_template(module)
+                actual = self._run_module(torch_modules.copy_template(template, weights), inputs)
         try:
             expected = self._run_module(
                 torch_modules.rebuild_module(lambda: module, weights), inputs
             )
-            # The features miss a tensor that only other inputs than the probe's bring into play.
-            if digests != self._compute_constant_digests(module):
-                template = None
         except (RuntimeError, ValueError, TypeError, AttributeError, IndexError) as error:
             raise InputError(
                 f"model {self._spec.factory!r} must map float32 {list(inputs.shape)} to one tensor "
@@ -217,119 +225,85 @@ class TorchBackbone:
             self._shared_modules.append(child)
         self._shared_tensor_names = torch_modules.find_shared_tensors(module, other)
 
-    def _compute_constant_digests(self, module: Any) -> list[bytes]:
-        inputs = create_probe_inputs(self._spec, 2)
-        return compute_constant_digests(module, lambda: self._run_module(module, inputs))
-
-    def _identify_constants(self, weights: Weights) -> list[bytes]:
-        module = self.create_module(weights)
-        digests = self._compute_constant_digests(module)
-        torch_modules.release_module(module, self._shared_modules)
-        return digests
-
     def _prepare_module(self, weights: Weights, thread_count: int, reason: str) -> PreparedBackbone:
         logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})
         torch.set_num_threads(thread_count)
         module = self.create_module(weights)
+        self._run_module(module, create_probe_inputs(self._spec, 1))  # fills its caches
         run_module = functools.partial(self._run_module, module)
         weakref.finalize(run_module, torch_modules.release_module, module, self._shared_modules)
-        run_module(create_probe_inputs(self._spec, 1))  # fills its caches before threads share it
         return PreparedBackbone(functools.partial(_run_in_passes, run_module), "pytorch")
 
     def _prepare_session(
-        self, graph: OnnxGraph, weights: Weights, thread_count: int
+        self, graph: bytes, weights: Weights, thread_count: int
     ) -> PreparedBackbone:
-        """Raise an exception if `graph` does not compute the module's features with `weights`.
-
-        A trace keeps as a constant what the module reads through `.data`, so a graph that suits one
-        version need not suit the next.
-        """
-        if self._constant_digests and self._constant_digests != self._identify_constants(weights):
-            raise ValueError("the exported graph has constants of another version")
+        """Raise an exception if `graph` does not compute the module's features on a probe."""
         inputs = _create_block_inputs(self._spec)
-        session, precision = None, "fp32"
-        if INT8_RANGES in weights:
-            calibration = weights[INT8_RANGES].tobytes()
-            try:
-                session = create_int8_session(
-                    graph, weights, calibration, thread_count, self._scale_inputs(inputs)
-                )
-                precision = "int8"
-            except Exception as error:
-                logger.warning("serving_in_fp32", extra={"reason": _describe_error(error)})
-        float_session = graph.create_session(weights, thread_count, is_optimized=session is None)
-        # `atan2` amplifies rounding errors in every flat region, and real frames have those too.
-        is_strict = has_atan2(graph.proto)
-        self._check_session(float_session, weights, inputs, is_strict)
-        for batch in _create_flat_inputs(self._spec) if is_strict else ():
-            # A sum of equal values has a biased rounding error, which needs the wider tolerance.
-            expected = self.compute_features(weights, batch)
-            tolerance = _VARIED_TOLERANCE * np.abs(np.nan_to_num(expected)).max()
-            if not np.allclose(
-                self._run_session(float_session, batch), expected, 0, tolerance, True
-            ):
-                raise ValueError("the exported graph differs from the module on flat inputs")
-        run_session = functools.partial(self._run_session, session or float_session)
+        sessions = certificates.create_sessions(
+            graph, weights, thread_count, self._scale_inputs(inputs)
+        )
+        self._check_session(sessions.float32, weights, inputs)
+        run_session = functools.partial(self._run_session, sessions.int8 or sessions.float32)
         return PreparedBackbone(
-            functools.partial(_run_in_passes, run_session), "onnxruntime", precision
+            functools.partial(_run_in_passes, run_session),
+            "onnxruntime",
+            "int8" if sessions.int8 else "fp32",
         )
 
-    def _get_export(self, weights: Weights) -> OnnxGraph | str:
-        with self._export_lock:
-            if self._export is None:
-                self._export = self._export_module(weights)
-            return self._export
+    def _adopt_graph(self, weights: Weights, thread_count: int) -> PreparedBackbone | None:
+        """Use the stored graph, unless the module's code has changed since it was certified."""
+        if (stored := certificates.read_certificate(weights, self._spec.input_shape)) is None:
+            return None
+        prepared = None
+        if stored.graph:
+            try:
+                prepared = self._prepare_session(stored.graph, weights, thread_count)
+            except Exception as error:
+                logger.warning(
+                    "stored_graph_ignored", extra={"reason": certificates.describe_error(error)}
+                )
+                return None
+        self._graph = stored.graph or stored.graph_refusal
+        return prepared
 
-    def _export_module(self, weights: Weights) -> OnnxGraph | str:
-        """Return a graph that agrees with PyTorch at another batch size than the traced one."""
-        inputs = create_probe_inputs(self._spec, 3)
+    def _get_graph(self, weights: Weights) -> bytes | str:
+        with self._graph_lock:
+            if self._graph is None:
+                self._graph = self._export_graph(weights)
+            return self._graph
+
+    def _export_graph(self, weights: Weights) -> bytes | str:
+        module_weights = {name: weights[name] for name in self._zero_weights}
+        module, other = map(self.create_module, (module_weights, _perturb_weights(module_weights)))
         try:
-            graph = export_module(
-                self.create_module(weights),
-                self._scale_inputs(inputs[:2]),
-                max(_PASS_VALUE_COUNT_MAX // inputs[0].size, 2),
-            )
-            session = graph.create_session(weights, 1, is_optimized=False)
-            self._check_session(session, weights, inputs)
-            row_count = math.ceil(_VARIED_VALUE_COUNT_MIN / inputs[0].size)
-            for batch in create_varied_inputs(self._spec, row_count):
-                self._check_session_in_domain(session, weights, batch)
-            self._constant_digests = self._identify_constants(weights)
-        except Exception as error:  # the exporter and the runtime share no narrower base class
-            return _describe_error(error)
+            graph: bytes = export_graph(module, other, self._spec.input_shape).SerializeToString()
+        except UnsupportedModuleError as error:
+            return str(error)
         return graph
 
-    def _check_session(
-        self, session: OnnxSession, weights: Weights, inputs: Array, is_strict: bool = False
-    ) -> None:
-        """Raise `ValueError` if a row differs from a fresh module's by more than rounding does."""
+    def _get_batching_refusal(self, weights: Weights) -> str:
+        if self._batching_refusal is None:
+            stored = certificates.read_certificate(weights, self._spec.input_shape)
+            self._batching_refusal = (
+                stored.batching_refusal
+                if stored
+                else find_batching_refusal(self.create_module(weights), self._spec.input_shape)
+            )
+        return self._batching_refusal
+
+    def _check_session(self, session: OnnxSession, weights: Weights, inputs: Array) -> None:
+        """Raise `ValueError` if it differs from a fresh module by more than rounding does."""
         actual, expected = (
             self._run_session(session, inputs),
             self.compute_features(weights, inputs),
         )
-        is_close = np.array(list(map(are_features_close, actual, expected)))
-        if not is_strict and not is_close.all() and actual.shape == expected.shape:
-            # On inputs unlike its data, a network can amplify a rounding error many thousand times.
-            nudged = self.compute_features(weights, inputs * np.float32(1 + _ROUNDING_ERROR))
-            is_close |= np.abs(actual - expected).max(1) <= np.abs(nudged - expected).max(1)
-        if not is_close.all():
-            raise ValueError("the exported graph computes other features than the module")
-
-    def _check_session_in_domain(
-        self, session: OnnxSession, weights: Weights, inputs: Array
-    ) -> None:
-        """As `_check_session`, for the rows of `inputs` on which the module is finite."""
-        try:
-            expected = self.compute_features(weights, inputs)
-        except Exception:  # the user's code may reject `inputs` in any way
+        if are_features_close(actual, expected):
             return
-        is_finite = np.isfinite(expected).all(1)
-        if is_finite.any():
-            inputs, expected = inputs[is_finite], expected[is_finite]
-            errors = np.abs(self._run_session(session, inputs) - expected).max(1)
-            is_close = errors <= _VARIED_TOLERANCE * np.abs(expected).max()
-            if not is_close.all():
-                self._check_session(session, weights, inputs[~is_close])
+        # On inputs unlike its data, a network can amplify a rounding error many thousand times.
+        nudged = self.compute_features(weights, inputs * np.float32(1 + _ROUNDING_ERROR))
+        error_max = np.abs(nudged - expected).max()
+        if actual.shape != expected.shape or not np.abs(actual - expected).max() <= error_max:
+            raise ValueError("the graph computes other features than the module")
 
     def _run_module(self, module: Any, inputs: Array) -> FloatArray:
         with torch.no_grad():
@@ -337,7 +311,7 @@ class TorchBackbone:
         return features
 
     def _run_session(self, session: OnnxSession, inputs: Array) -> FloatArray:
-        return session.compute_outputs(self._scale_inputs(inputs))[0].reshape(len(inputs), -1)
+        return session.compute_outputs(self._scale_inputs(inputs))[0]
 
     def _scale_inputs(self, inputs: Array) -> FloatArray:
         scaled: FloatArray = np.multiply(inputs, self._input_scale, dtype=np.float32)
@@ -380,20 +354,6 @@ def _create_block_inputs(spec: ModelSpec) -> Array:
     return inputs
 
 
-def _create_flat_inputs(spec: ModelSpec) -> Iterator[Array]:
-    """Yield batches of a row of two constant regions, and a noisy copy. Filters cancel in those.
-
-    With one region, a division by the row's standard deviation would amplify rounding errors too.
-    """
-    generator = np.random.default_rng(0)
-    longest_axis = 1 + int(np.argmax(spec.input_shape))
-    for level in _FLAT_LEVELS:
-        batch = np.full((2, *spec.input_shape), level, np.uint8)
-        batch.swapaxes(0, longest_axis)[: batch.shape[longest_axis] // 4] ^= 128
-        batch[1] += generator.random(spec.input_shape) < 1 / _BLOCK_SIDE
-        yield batch if spec.input_datatype == "UINT8" else batch / np.float32(255)
-
-
 def _perturb_weights(weights: Weights) -> Weights:
     """Change every floating-point tensor, zeros included, and keep variances positive."""
     generator = np.random.default_rng(0)
@@ -407,10 +367,6 @@ def _perturb_weights(weights: Weights) -> Weights:
         name: perturb_tensor(tensor) if tensor.dtype.kind == "f" else tensor
         for name, tensor in weights.items()
     }
-
-
-def _describe_error(error: Exception) -> str:
-    return f"{type(error).__name__}: {str(error)[:300]}"
 
 
 def _run_in_passes(compute_features: Callable[[Array], FloatArray], inputs: Array) -> FloatArray:

@@ -1,169 +1,206 @@
-"""Export a PyTorch module to ONNX."""
+"""Capture a module with `torch.export`, and translate its pass on one row to ONNX.
+
+The capture runs on tensors without values, so it fails for a module whose control flow reads them.
+"""
 
 import contextlib
+import functools
 import io
-import os
-import sys
+import logging
+import operator
 import threading
 import warnings
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
+import numpy as np
+import onnx
 import torch
+from torch.export.graph_signature import InputKind, OutputKind
 
-from mirabel.learning.model.backbone import FloatArray
-from mirabel.learning.runtime.onnx_rewrites import rewrite_sigmoid_logarithms
-from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxGraph
-from mirabel.learning.runtime.torch_aliases import has_aliased_write
-from mirabel.learning.runtime.torch_assignments import AssignmentDetector
-from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
-from mirabel.learning.runtime.torch_operators import inline_corrections, register_corrections
+from mirabel.learning.runtime import onnx_layers  # noqa: F401 (it adds to the allowlist)
+from mirabel.learning.runtime.onnx_builder import (
+    BOOLEAN,
+    FLOAT,
+    INTEGER,
+    GraphBuilder,
+    Shape,
+    UnsupportedModuleError,
+    Value,
+)
+from mirabel.learning.runtime.onnx_operators import EXACT_OVERLOADS, TRANSLATIONS, Call, require
+from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
 
-_ONNX_OPSET = 17
-# Their results are traced, or are the same for all inputs.
-_FIXED_QUERY_NAMES = {
-    *("size", "shape", "dim", "ndim", "dtype", "device", "layout", "requires_grad", "grad_fn"),
-    *("is_floating_point", "is_complex", "is_contiguous", "is_cuda", "is_nested", "is_sparse"),
-}
-_CONSTRUCTOR_NAMES = {"tensor", "as_tensor", "asarray", "new_tensor"}
-_STDOUT_LOCK = threading.Lock()
+_DTYPES = {torch.float32: FLOAT, torch.int64: INTEGER, torch.bool: BOOLEAN}
+_EXPORT_LOCK = threading.Lock()  # `torch.export` changes global state
+
+
+def export_graph(module: Any, perturbed_module: Any, input_shape: Shape) -> onnx.ModelProto:
+    """Return a graph whose weights are inputs, or raise `UnsupportedModuleError`.
+
+    The modules differ in their weights. If their captures differ too, then the module reads a
+    weight in a way that `torch.export` keeps as a constant, which the next version would outdate.
+    """
+    inputs = torch.zeros(1, *input_shape)
+    with report_export_errors():
+        program, other = (capture_module(item, inputs) for item in (module, perturbed_module))
+        require(
+            _describe_program(program) == _describe_program(other),
+            "it reads a weight through an alias, or through a value that it derived earlier",
+        )
+        return _translate_program(decompose_program(program), module, input_shape)
 
 
 @contextlib.contextmanager
-def _discard_stdout() -> Iterator[None]:
-    """PyTorch's C++ code prints the graph of a failed export, and no public setting stops that."""
-    if (stdout := sys.__stdout__) is None:
-        yield
-        return
-    with _STDOUT_LOCK, Path(os.devnull).open("wb") as null:
-        saved_descriptor = os.dup(stdout.fileno())
+def report_export_errors() -> Iterator[None]:
+    """Raise `UnsupportedModuleError` in place of PyTorch's errors, and discard its diagnostics."""
+    logger = logging.getLogger("torch")
+    with _EXPORT_LOCK, warnings.catch_warnings(action="ignore"):
+        level = logger.level
+        logger.setLevel(logging.CRITICAL)
         try:
-            os.dup2(null.fileno(), stdout.fileno())
-            yield
+            with contextlib.redirect_stderr(io.StringIO()):
+                yield
+        except UnsupportedModuleError:
+            raise
+        except Exception as error:  # PyTorch's and the user's share no narrower base class
+            raise UnsupportedModuleError(_explain_error(error)) from None
         finally:
-            os.dup2(saved_descriptor, stdout.fileno())
-            os.close(saved_descriptor)
+            logger.setLevel(level)
 
 
-def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) -> OnnxGraph:
-    """Return a graph in which every parameter and buffer of `module` is an input."""
-    if not isinstance(module, SCRIPT_MODULE_TYPE):
-        # A buffer that is not persistent would become a constant of the graph.
-        for child in module.modules():
-            for name, buffer in list(child.named_buffers(recurse=False)):
-                child.register_buffer(name, buffer, persistent=True)
-    output = io.BytesIO()
-    detector = _ConversionDetector(module)
-    with (
-        register_corrections(_ONNX_OPSET),
-        _discard_stdout(),
-        warnings.catch_warnings(record=True) as conversions,
-        detector,
-    ):
-        warnings.simplefilter("ignore")
-        warnings.filterwarnings(
-            "always", "Converting a tensor to|Using len|Iterating over a tensor"
-        )
-        torch.onnx.export(
-            module,
-            (torch.from_numpy(inputs),),
-            output,
-            input_names=[INPUT_NAME],
-            dynamic_axes={INPUT_NAME: {0: "rows"}},
-            opset_version=_ONNX_OPSET,
-            export_params=False,
-            keep_initializers_as_inputs=True,
-            do_constant_folding=False,
-            dynamo=False,
-        )
-    graph = OnnxGraph(inline_corrections(output.getvalue(), _ONNX_OPSET))
-    rewrite_sigmoid_logarithms(graph.proto.graph)
-    with AssignmentDetector(module) as assignments:
-        if has_aliased_write(module, lambda: module(torch.tensor(inputs))):
-            raise ValueError("the module writes to a tensor in place through a view")
-    if assignments.has_unsupported_assignment:
-        raise ValueError("the module broadcasts or accumulates in an assignment by mask or indices")
-    if detector.has_untraced_copy:
-        raise ValueError("the module's `.data`, or tensor from a list, is a constant in a trace")
-    # A trace keeps one branch of each condition, and one count of each loop's iterations. That is
-    # right for a check of a row's shape.
-    if conversions or detector.has_conversion:
-        calls = _list_calls(module, inputs.shape)
-        if calls is None:
-            raise ValueError("the module's control flow depends on the values of a tensor")
-        if calls != _list_calls(module, (row_count_max, *inputs.shape[1:])):
-            raise ValueError("the module's control flow depends on the number of rows")
-    return graph
+def capture_module(module: Any, inputs: Any, dynamic_shapes: Any = None) -> Any:
+    with _DataGuard():
+        return torch.export.export(module, (inputs,), dynamic_shapes=dynamic_shapes, strict=False)
 
 
-class _ConversionDetector(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """Notices Python values that come from tensors. The tracer warns of only a few."""
+def decompose_program(program: Any) -> Any:
+    """Remove in-place writes, and decompose what PyTorch can of the operators not on the list."""
+    table = torch.export.default_decompositions()
+    for overload in filter(table.__contains__, map(_get_overload, TRANSLATIONS)):
+        del table[overload]
+    program = program.run_decompositions(table)
+    program.graph.eliminate_dead_code()
+    return program
 
-    def __init__(self, module: Any) -> None:
-        super().__init__()
-        # A constant that comes from these is compared with each version's weights.
-        self._weight_ids = set(map(id, get_tensors(module).values()))
-        self.has_conversion = self.has_untraced_copy = False
 
+def get_overload_name(node: Any) -> str:
+    return str(node.target).removeprefix("aten.").removesuffix(".default")
+
+
+def get_features_node(program: Any) -> Any:
+    """The other outputs are writes to the input or the weights, which no later pass sees."""
+    outputs = zip(
+        program.graph_signature.output_specs, [*program.graph.nodes][-1].args[0], strict=True
+    )
+    (node,) = (node for spec, node in outputs if spec.kind == OutputKind.USER_OUTPUT)
+    return node
+
+
+class _DataGuard(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
-        name = getattr(function, "__name__", "")
-        if name == "__get__":
-            name = function.__self__.__name__  # of the property
-        result = function(*arguments, **(keywords or {}))
-        if torch.jit.is_tracing():
-            operands = [*arguments, *(keywords or {}).values()]
-            elements = flatten_values([item for item in operands if type(item) in (list, tuple)])
-            is_copy = name in _CONSTRUCTOR_NAMES and any(map(torch.is_tensor, elements))
-            is_copy |= name == "data" and id(arguments[0]) not in self._weight_ids
-            self.has_untraced_copy |= is_copy
-        is_conversion = not (
-            result is None or torch.is_tensor(result) or name in _FIXED_QUERY_NAMES
-        )
-        # A `squeeze` turns sizes into a rank, which is a plain integer in a trace.
-        if (is_conversion or name in ("squeeze", "squeeze_")) and torch.jit.is_tracing():
-            self.has_conversion = True
-        return result
+        if getattr(function, "__self__", None) is torch.Tensor.data:
+            raise UnsupportedModuleError("it uses `.data`, which torch.export does not follow")
+        return function(*arguments, **(keywords or {}))
 
 
-class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    def __init__(self) -> None:
-        super().__init__()
-        self.functions: list[Any] = []
-
-    def __torch_function__(
-        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
-    ) -> Any:
-        self.functions.append(function)
-        # A tensor that the module has not registered is still on the CPU.
-        keywords = keywords or {}
-        operands = flatten_values([*arguments, *keywords.values()])
-        if len({item.is_meta for item in filter(torch.is_tensor, operands)}) > 1:
-            with contextlib.suppress(RuntimeError, TypeError):
-                meta_keywords = {name: _move_to_meta(value) for name, value in keywords.items()}
-                return function(*_move_to_meta(arguments), **meta_keywords)
-            # The call may need the values of a scalar, or of a mask in a sequence or in `keywords`.
-            arguments = [
-                item.to("meta") if torch.is_tensor(item) and item.ndim else item
-                for item in arguments
-            ]
-        return function(*arguments, **keywords)
+def _explain_error(error: Exception) -> str:
+    summary = str(error).strip().partition("\n")[0][:160]
+    if "Constraints violated" in summary:
+        return "it needs the row count as a Python integer, as in len(x); x.shape[0] does not"
+    if "DataDependent" in type(error).__name__:
+        return "its control flow or its shapes depend on the values of a tensor"
+    return f"torch.export raised {type(error).__name__}: {summary}"
 
 
-def _move_to_meta(value: Any) -> Any:
-    if type(value) in (list, tuple):
-        return type(value)(map(_move_to_meta, value))
-    return value.to("meta") if torch.is_tensor(value) else value
+def _get_overload(name: str) -> Any:
+    packet, _, overload = name.partition(".")
+    return getattr(getattr(torch.ops.aten, packet), overload or "default")
 
 
-def _list_calls(module: Any, input_shape: tuple[int, ...]) -> list[Any] | None:
-    """Return the functions that a pass calls, or `None` if it needs the values of a tensor."""
-    tensors = {name: tensor.to("meta") for name, tensor in get_tensors(module).items()}
-    try:
-        with torch.device("meta"), torch.no_grad(), _CallRecorder() as recorder:
-            torch.func.functional_call(module, tensors, (torch.empty(input_shape),))
-    except (RuntimeError, TypeError):
-        return None
-    return list(recorder.functions)
+def _describe_program(program: Any) -> tuple[str, list[bytes]]:
+    names = program.graph_signature.inputs_to_lifted_tensor_constants.values()
+    return str(program.graph), [
+        program.constants[name].detach().numpy().tobytes() for name in names
+    ]
+
+
+def _translate_program(program: Any, module: Any, input_shape: Shape) -> onnx.ModelProto:
+    graph = GraphBuilder(input_shape)
+    results = dict(_translate_inputs(graph, program, module))
+    get_scope = functools.cache(lambda stack: _create_scope(graph, stack))
+    for node in program.graph.nodes:
+        if node.op in ("placeholder", "output") or "_assert_tensor_metadata" in str(node.target):
+            continue
+        name = get_overload_name(node)
+        require(node.op == "call_function", f"it has a subgraph, {name}")
+        graph.scope = get_scope(tuple(node.meta.get("nn_module_stack", {}).items()))
+        arguments, options = torch.fx.map_arg((node.args, node.kwargs), lambda n: results[n.name])
+        try:
+            results[node.name] = _translate_node(graph, node, arguments, options)
+        except (UnsupportedModuleError, TypeError) as error:
+            location = f" in {graph.scope.rpartition('/')[2]!r}" if graph.scope else ""
+            raise UnsupportedModuleError(f"{name}{location}: {error}") from None
+    features = graph.repeat_for_rows(graph.cast(results[get_features_node(program).name], FLOAT))
+    if features.rank != 2:  # a module that ends in `squeeze()` drops the axis of a single row
+        features = graph.reshape(features, (1, int(np.prod(features.shape))))
+    return graph.build_model(features)
+
+
+def _translate_inputs(graph: GraphBuilder, program: Any, module: Any) -> Iterator[tuple[str, Any]]:
+    names = {id(tensor): name for name, tensor in get_tensors(module).items()}
+    for spec in program.graph_signature.input_specs:
+        if spec.kind == InputKind.USER_INPUT:
+            yield spec.arg.name, graph.input
+        elif spec.kind == InputKind.CONSTANT_TENSOR:
+            yield spec.arg.name, program.constants[spec.target].detach()
+        else:
+            tensor = operator.attrgetter(spec.target)(module)  # a tied one has several targets
+            dtype = tensor.detach().numpy().dtype
+            yield spec.arg.name, graph.add_weight(names[id(tensor)], tuple(tensor.shape), dtype)
+
+
+def _translate_node(graph: GraphBuilder, node: Any, arguments: Any, options: Any) -> Any:
+    """Return a `Value`, a list of them, or a constant that depends on no input or weight."""
+    if node.target is operator.getitem:
+        require(arguments[1] < len(arguments[0]), "only the operator's first result is allowed")
+        return operator.getitem(*arguments)
+    name = get_overload_name(node)
+    require(
+        torch.Tag.nondeterministic_seeded not in node.target.tags or name in TRANSLATIONS,
+        "it is random",
+    )
+    if not any(isinstance(item, Value) for item in flatten_values([*arguments, *options.values()])):
+        constant = node.target(*arguments, **options)
+        return constant.zero_() if "empty" in name else constant
+    require(name in TRANSLATIONS, "it is not on the allowlist")
+    expected = next(flatten_values([node.meta["val"]]))
+    dtype = _DTYPES.get(expected.dtype)
+    is_allowed = dtype is FLOAT or (dtype is not None and name in EXACT_OVERLOADS)
+    if not is_allowed or dtype is None or not expected.numel():
+        raise UnsupportedModuleError(f"its result is {expected.dtype} {list(expected.shape)}")
+    function_name = node.meta.get("torch_fn", ("", ""))[1].rpartition(".")[2]
+    call = Call(graph, tuple(expected.shape), dtype, function_name)
+    result = TRANSLATIONS[name](call, *_convert_constants(arguments), **options)
+    first = result[0] if isinstance(result, list) else result
+    require((first.shape, first.dtype) == (call.shape, dtype), "its operands are not supported")
+    return result
+
+
+def _convert_constants(item: Any) -> Any:
+    if isinstance(item, list | tuple):
+        return list(map(_convert_constants, item))
+    return item.numpy() if torch.is_tensor(item) else item
+
+
+def _create_scope(graph: GraphBuilder, stack: tuple[tuple[str, tuple[str, Any]], ...]) -> str:
+    """Name a call of a submodule, such as "/layer1/layer1.0/relu_1" for the second of that one."""
+    scope = ""
+    for _, (path, _) in stack:
+        if path:
+            parts = path.split(".")
+            start = max((i for i, part in enumerate(parts) if not part.isdigit()), default=0)
+            scope += "/" + ".".join(parts[start:])
+    return graph.create_name(scope) if scope else ""

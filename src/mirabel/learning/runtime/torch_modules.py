@@ -5,6 +5,8 @@ also write to them in `forward`, so it holds copies: the originals can be a read
 """
 
 import copy
+import gc
+import types
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any
@@ -13,8 +15,6 @@ import numpy as np
 import torch
 
 from mirabel.learning.model.backbone import Array, Weights
-
-SCRIPT_MODULE_TYPE = getattr(torch.jit, "ScriptModule", ())  # PyTorch is removing TorchScript
 
 
 def create_template(module: Any) -> Any:
@@ -27,7 +27,33 @@ def copy_template(template: Any, weights: Weights) -> Any:
     module = _copy_structure(template)
     for name, tensor in get_tensors(module).items():
         tensor.data = torch.from_numpy(np.array(weights[name]))
-    return module
+    return _reset_mode(module)
+
+
+def has_hidden_reference(module: Any) -> bool:
+    """Return whether an alias or a closure reaches a weight. In a copy, it would be stale."""
+    tensors = get_tensors(module).values()
+    weight_ids = set(map(id, tensors))
+    addresses = {tensor.untyped_storage().data_ptr() for tensor in tensors if tensor.numel()}
+    pending, visited = [(module, False)], set()
+    while pending:
+        item, is_in_closure = pending.pop()
+        if (id(item), is_in_closure) in visited or isinstance(item, type | types.ModuleType):
+            continue
+        visited.add((id(item), is_in_closure))
+        if isinstance(item, types.FunctionType):
+            pending += [(part, True) for part in (item.__closure__, item.__defaults__)]
+        elif isinstance(item, np.ndarray):
+            pending.append((item.base, is_in_closure))
+        elif not torch.is_tensor(item):
+            pending += [(part, is_in_closure) for part in gc.get_referents(item)]
+        elif (
+            (is_in_closure or id(item) not in weight_ids)
+            and item.layout == torch.strided
+            and item.untyped_storage().data_ptr() in addresses
+        ):
+            return True
+    return False
 
 
 def rebuild_module(create_module: Callable[[], Any], weights: Weights) -> Any:
@@ -80,17 +106,6 @@ def get_arrays(module: Any) -> dict[str, Array]:
 def flatten_values(values: Sequence[Any]) -> Iterator[Any]:
     for value in values:
         yield from flatten_values(value) if isinstance(value, list | tuple) else (value,)
-
-
-def list_read_tensors(function: Any, arguments: Sequence[Any], keywords: Any) -> list[Any]:
-    """Return a call's tensor operands, except those that give only their type or shape."""
-    operands = [*arguments, *(keywords or {}).values()]
-    name = getattr(function, "__name__", "")
-    if name.startswith("new") or name.endswith("_like"):
-        operands = operands[1:]
-    elif name.endswith("_as"):
-        operands = operands[:1]
-    return list(filter(torch.is_tensor, flatten_values(operands)))
 
 
 def _copy_structure(module: Any) -> Any:

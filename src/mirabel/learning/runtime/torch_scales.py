@@ -6,6 +6,7 @@ hook would not do: some libraries apply the activation inside the normalisation 
 
 import contextlib
 import functools
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
@@ -27,6 +28,7 @@ from mirabel.learning.model.scales import (
     ScaledPass,
 )
 from mirabel.learning.runtime.torch_modules import flatten_values
+from mirabel.learning.runtime.torch_rows import apply_to_batch, get_batch, is_under_vmap
 
 _PRODUCTS = (functional.linear, functional.conv1d, functional.conv2d, functional.conv3d)
 _ARGUMENT_NAMES: dict[Any, tuple[str, ...]] = {
@@ -49,7 +51,9 @@ class ModuleSource(Protocol):
 
     def create_module(self, weights: Weights) -> Any: ...
 
-    def call_module(self, module: Any, inputs: Array) -> Any: ...
+    def is_batched(self, weights: Weights, row_count: int) -> bool: ...
+
+    def call_module(self, module: Any, inputs: Array, is_batched: bool = False) -> Any: ...
 
 
 class _Call(NamedTuple):
@@ -150,7 +154,7 @@ def measure_anchors(
         output = call.run()
         index = indices.get(id(call.get_argument("weight")))
         if index is not None and output.numel():
-            values = call.flatten_positions(output).double()
+            values = call.flatten_positions(get_batch(output)).double()
             variance, mean = torch.var_mean(values, [0, *range(2, values.ndim)], correction=0)
             slope, _, epsilon = _describe_normalization(call)
             moments = (torch.ones_like(mean), mean, mean**2 + variance + slope**2 * epsilon)
@@ -159,7 +163,8 @@ def measure_anchors(
 
     with torch.no_grad(), _Interceptor(record_call):
         for start in range(0, len(inputs), _MEASURED_BATCH_SIZE):
-            source.call_module(module, inputs[start : start + _MEASURED_BATCH_SIZE])
+            batch = inputs[start : start + _MEASURED_BATCH_SIZE]
+            source.call_module(module, batch, source.is_batched(weights, len(batch)))
     counts, totals, squares = np.concatenate([np.zeros((3, 0)), *sums], axis=1)
     counts[counts == 0] = np.nan
     means = totals / counts
@@ -206,6 +211,7 @@ class TorchScaledNetwork:
         self._is_optimized, self._kernels = False, {}
 
     def _run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
+        is_batched = self._source.is_batched(self._weights, len(inputs))
         kernels = self._low_rank.compute_kernels(self._weights)
         # A module may cache what it derives from its weights, so each pass needs a fresh one.
         module = self._source.create_module({**self._weights, **kernels})
@@ -233,14 +239,28 @@ class TorchScaledNetwork:
             with torch.autograd.graph.saved_tensors_hooks(torch.Tensor.detach, lambda saved: saved):
                 if index is None:
                     return call.run()
-                return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
+                is_batch_norm = call.function is functional.batch_norm
+                output = call.get_argument("input") if is_batch_norm else call.run()
+                # A loop over the rows has no statistics of the batch.
+                has_batch = is_batched or len(inputs) == 1 or is_under_vmap(output)
+                if self._is_optimized and not has_batch:
+                    raise RuntimeError("the optimisations may be why `vmap` failed")
+                value_count_min = len(inputs) + 1 if has_batch else math.inf
+                scale_layer = functools.partial(
+                    self._scale_layer,
+                    index,
+                    call,
+                    value_count_min,
+                    *(part[index] for part in parts),
+                )
+                return apply_to_batch(scale_layer, output)
 
         with (
             torch.autocast("cpu", torch.bfloat16, use_bfloat16),
             sdpa_kernel(SDPBackend.MATH),  # the fused kernel's backward pass is slower on a CPU
             _Interceptor(run_call),
         ):
-            features = self._source.call_module(module, inputs).float()
+            features = self._source.call_module(module, inputs, is_batched).float()
         return ScaledPass(
             features.detach().numpy(),
             ((mean - anchor_mean) / anchor_deviation).numpy(),
@@ -276,30 +296,35 @@ class TorchScaledNetwork:
                 layout = torch.channels_last if weight.ndim == 4 else torch.contiguous_format
                 self._kernels[name] = weight.to(dtype, memory_format=layout)
             weight = self._kernels[name]
+        if is_under_vmap(values) and not is_float32:  # autocast misses a convolution there
+            values, weight, *others = (
+                item.bfloat16() if torch.is_tensor(item) else item
+                for item in (values, weight, *others)
+            )
         return _Call(call.function, (values, weight, *others), call.keywords, is_float32)
 
     def _scale_layer(
         self,
         index: int,
         call: _Call,
-        row_count: int,
+        value_count_min: float,
         scale: Any,
         offset: Any,
         mean: Any,
         deviation: Any,
+        output: Any,
     ) -> Any:
         """Return `scale * (output - mean) / deviation + offset`, with the batch's statistics.
 
-        `mean` and `deviation` hold the anchors, and receive those statistics. A layer with one
-        position per row has too few values for them, and keeps its anchors.
+        `mean` and `deviation` hold the anchors, and receive those statistics. A layer with fewer
+        than `value_count_min` values per channel keeps its anchors. For a batch norm, `output` is
+        the layer's input.
         """
-        is_batch_norm = call.function is functional.batch_norm
-        output = call.get_argument("input") if is_batch_norm else call.run()
         values = call.flatten_positions(output)
         if index not in self._normalizations:
             self._normalizations[index] = _describe_normalization(call)
         slope, intercept, epsilon = self._normalizations[index]
-        if values.numel() <= row_count * len(scale):
+        if values.numel() < value_count_min * len(scale):
             shape = (-1, *[1] * (values.ndim - 2))
             factor = scale / deviation.clone()  # other layers write to its storage
             bias = offset + factor * (intercept - mean)

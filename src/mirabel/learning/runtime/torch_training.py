@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -18,6 +18,7 @@ from mirabel.learning.model.backbone import (
     Gradients,
     KernelGradient,
 )
+from mirabel.learning.runtime.torch_rows import get_batch
 
 # What PyTorch's dispatch and autograd add to a step, in the time of calls into NumPy.
 CALL_COUNT_PER_MODULE = 60
@@ -29,7 +30,9 @@ class _LayerCall(NamedTuple):
     module: Any
     inputs: Any
     bias_name: str | None
-    output_edge: Any  # names the output in the autograd graph, even after an in-place activation
+    # Names the output in the autograd graph, even after an in-place activation. It is `None` in a
+    # pass that takes each row alone.
+    output_edge: Any
 
 
 def count_multiply_adds(run_module: Callable[[], Any]) -> int:
@@ -40,16 +43,19 @@ def count_multiply_adds(run_module: Callable[[], Any]) -> int:
 
 
 def run_traced_forward(
-    module: Any, parameters: Mapping[str, Any], run_module: Callable[[], Any]
+    module: Any,
+    parameters: Mapping[str, Any],
+    run_module: Callable[[], Any],
+    is_batched: bool = True,
 ) -> ForwardPass:
     """`run_module` must call `module` with `parameters`, leaves that require gradients."""
     names = {id(tensor): name for name, tensor in parameters.items()}
     calls: list[tuple[str, _LayerCall]] = []
 
     def record_call(layer: Any, arguments: Sequence[Any], output: Any) -> None:
-        if arguments and output.requires_grad and (name := names.get(id(layer.weight))):
-            edge = torch.autograd.graph.get_gradient_edge(output)
-            inputs = arguments[0].detach().float()  # under autocast it may be bfloat16
+        if arguments and get_batch(output).requires_grad and (name := names.get(id(layer.weight))):
+            edge = torch.autograd.graph.get_gradient_edge(output) if is_batched else None
+            inputs = get_batch(arguments[0]).detach().float()  # under autocast it may be bfloat16
             calls.append((name, _LayerCall(layer, inputs, names.get(id(layer.bias)), edge)))
 
     handles = [
@@ -62,8 +68,20 @@ def run_traced_forward(
     finally:
         for handle in handles:
             handle.remove()
+    calls = calls if is_batched else _join_rows(calls)
     run_backward = functools.partial(_run_backward, features, parameters, calls)
     return ForwardPass(features.detach().numpy(), run_backward)
+
+
+def _join_rows(calls: list[tuple[str, _LayerCall]]) -> list[tuple[str, _LayerCall]]:
+    """A loop over the rows calls each layer once for each of them."""
+    inputs = defaultdict(list)
+    for name, call in calls:
+        inputs[name, call.inputs.shape].append(torch.atleast_2d(call.inputs))
+    return [
+        (name, call._replace(inputs=torch.cat(inputs[name, call.inputs.shape])))
+        for name, call in dict(calls).items()
+    ]
 
 
 def _run_backward(
@@ -74,7 +92,11 @@ def _run_backward(
 ) -> Gradients:
     nodes, use_counts = _traverse_graph(features)
     # The output of a call that is not in the graph was discarded, or is a view that was modified.
-    used_calls = {name: call for name, call in all_calls if call.output_edge.node in nodes}
+    used_calls = {
+        name: call
+        for name, call in all_calls
+        if call.output_edge and call.output_edge.node in nodes
+    }
     calls = dict(all_calls) | used_calls
     # A tied or repeated weight's gradient is not the product of one call's factors.
     factored = {
