@@ -100,7 +100,7 @@ def test_rounds_restore_accuracy_after_a_drift(has_variants):
     for _ in range(3):
         fleet.run_round([1, 1, 1, 0, 0, 0])
     assert fleet.measure_error(0, 1) < 0.15
-    assert len(fleet.base.table.variants) == has_variants
+    assert sum(item.checkpoint is None for item in fleet.base.table.variants) == has_variants
 
 
 def test_boxes_follow_their_drifts_from_variant_to_variant_and_back():
