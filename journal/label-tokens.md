@@ -36,6 +36,7 @@ since labels by id still compare the frames of a retry, and 0.4.0's segments are
 - Samples were chosen by the id. A client with tokens may send one id for ever, and would then have all
   of its frames sampled or none. The token decides now, unless the id is unique.
 - 32 hexadecimal digits count as a UUID only with its version and variant bits, so a padded counter does not.
+  With hyphens, a value below 2**64 is none: `uuid.UUID(int=counter)` gave a label to another frame after a reboot.
 - On disk, tokens and ids are 64-bit hashes in one index. The frame's checksum covers the token's hash.
 - With `unique_request_ids = true`, a client that does reuse an id can still label the wrong frame.
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 # Without hyphens, only the version and the variant distinguish a UUID from a padded counter.
 # `re.IGNORECASE` would double the cost, which every answer to a UUID has.
 _UUID = re.compile(
-    r"(?:urn:uuid:|\{)?(?![0-]{36})X{8}-X{4}-X{4}-X{4}-X{12}\}?"
+    r"(?:urn:uuid:|\{)?(?![0-]{18})X{8}-X{4}-X{4}-X{4}-X{12}\}?"
     r"|X{12}[1-8]X{3}[89abAB]X{15}".replace("X", "[0-9a-fA-F]")
 )
 
@@ -23,7 +23,7 @@ def generate_tokens() -> Iterator[bytes]:
 
 
 def is_uuid(request_id: str) -> bool:
-    """The nil UUID does not count, because it is a common default value."""
+    """A value below 2**64 does not count: it is the nil UUID, or a padded counter."""
     return len(request_id) >= 32 and _UUID.fullmatch(request_id) is not None
 
 
