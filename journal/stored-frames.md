@@ -78,6 +78,10 @@ named by the uptime, and an empty file is renamed to it every 10 s, which needs 
 The first version of that rule brought back an old bug: it deleted the frames of a boot at 1970 once the
 clock was set. A time before 2001 now counts as no time, until a real clock dates those frames by their uptime.
 
+It also let every boot continue the newest segment. A box with no real-time clock resumes from the time of
+its shutdown, so after a weekend off, setting the clock deleted that segment with the new boot's frames: 100 of
+100 labels were `unknown`. A boot now starts its own segment, unless there are 128, as in a crash loop.
+
 ## Failing disks
 
 A lost record once meant that an id might have repeated, so most disk faults had to empty the store or hide
@@ -85,3 +89,6 @@ older segments: a full, hung or read-only disk, a failed fsync, an unreadable in
 segment were each a bug, with a marker file, a filter or a tombstone as its fix. With tokens a fault costs
 only the frames that it touches, and those mechanisms are gone. One stays: after a failed fsync the index's
 end is written again, since Linux drops it. Without that, two of four frames were lost in the test.
+
+One `EIO` on a frame, or on its index at a boot, made its label `unknown`, which no client posts again. It is now
+`dropped`. The cost is that while an index is unreadable, so is every label that matches no other frame.

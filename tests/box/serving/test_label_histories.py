@@ -116,8 +116,16 @@ def _skip_waits(monkeypatch):
     monkeypatch.setattr("mirabel.box.serving.server._NATIVE_CALIBRATION_COUNT", 1)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_label_reaches_only_the_frame_of_its_token(tmp_path, seed):
+@pytest.fixture(autouse=True)
+def _continue_segments(monkeypatch):
+    """Only a boot that continues a truncated segment writes where older records point."""
+    monkeypatch.setattr(frames, "_BOOT_SEGMENT_COUNT_MAX", 1)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_label_reaches_only_the_frame_of_its_token(tmp_path, monkeypatch, seed):
+    if seed >= 4:
+        monkeypatch.setattr(frames, "_BOOT_SEGMENT_COUNT_MAX", BOOT_COUNT)
     history = run_history(tmp_path, seed)
     assert history.accepted_count > history.accepted_after_boot_count > 5
 

@@ -1,5 +1,6 @@
 """A label names its frame by the answer's token, or by an id that cannot name another frame."""
 
+import errno
 import functools
 import gzip
 import json
@@ -9,6 +10,7 @@ import uuid
 import numpy as np
 import pytest
 
+from mirabel.box.storage.frame_segments import Segment
 from mirabel.box.storage.frames import FrameStore
 from mirabel.box.storage.label_tokens import is_uuid
 from tests.box.serving.test_label_durability import LabelDisk, read_logged_labels
@@ -101,7 +103,7 @@ def test_other_id_is_refused_with_the_remedies_and_applies_no_label(tmp_path):
         *((text, True) for text in (UUID, UUID.upper(), UUID.replace("-", ""))),
         *((text, True) for text in (f"urn:uuid:{UUID}", f"{{{UUID}}}")),
         *((text, False) for text in (f"{UUID}\n", f"door-{UUID}", UUID[:-1], f"{17:032d}")),
-        (str(uuid.UUID(int=0)), False),
+        *((str(uuid.UUID(int=count)), False) for count in (0, 17, 2**64 - 1)),
     ],
 )
 def test_spellings_of_a_uuid(request_id, expected):
@@ -195,3 +197,31 @@ def test_token_of_a_frame_in_memory_needs_no_stored_frames(tmp_path):
     with run_server(tmp_path, stored_frames={}) as server:
         entry = {"token": server.request_token(create_images(1)), "label": 1}
         assert server.post_labels(entry) == ACCEPTED
+
+
+@pytest.mark.parametrize("method_name", ["load_index", "read_records", "read_rows"])
+def test_label_of_an_unreadable_frame_is_dropped_until_the_disk_recovers(
+    tmp_path, monkeypatch, method_name
+):
+    with run_server(tmp_path, stored_frames={}) as server:
+        entries = [{"token": server.request_token(create_images(1)), "label": 1}]
+        for _ in range(2):
+            server.request_token(create_images(1, 1), request_id=UUID)
+        entries.append({"id": UUID, "label": 1})
+        server.stop()
+    marker, method = tmp_path / "recovered", getattr(Segment, method_name)
+
+    def read_or_fail(*arguments):
+        if not marker.exists():
+            raise OSError(errno.EIO, "Input/output error")
+        return method(*arguments)
+
+    monkeypatch.setattr(Segment, method_name, read_or_fail)
+    monkeypatch.setattr("mirabel.box.storage.frames._RETRY_INTERVAL_S", 0.0)
+    with run_server(tmp_path, stored_frames={}) as server:
+        request_id = str(uuid.uuid4())
+        server.request_token(create_images(1, 2), request_id=request_id)
+        reply = server.post_labels(*entries, {"id": request_id, "label": 1})
+        assert reply.get("dropped") == 2 + (method_name == "read_records")
+        marker.touch()
+        assert server.post_labels(*entries) == {"accepted": 2, "unknown": 0}

@@ -11,6 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from mirabel.box.storage import frame_queue
+from mirabel.box.storage.label_tokens import hash_token
 from tests.box.storage.test_frames import (
     Clock,
     count_file_bytes,
@@ -186,7 +187,8 @@ def test_undeletable_segments_stop_no_store_whose_files_leave_space(
     for number in range(999, 2000):
         store.add_requests([create_request(number)])
         assert count_file_bytes(tmp_path) <= 200_000
-    assert max(list_kept_numbers(open_store(tmp_path), 2000)) > 1999 - 5 / sample_fraction
+    sampled = [n for n in range(999, 2000) if hash_token(b"%d" % n) < sample_fraction * 2**64]
+    assert max(list_kept_numbers(open_store(tmp_path), 2000)) == sampled[-1]
 
 
 def fail_file_fsyncs(patch):

@@ -76,7 +76,8 @@ def test_repeated_fault_evicts_no_frame(tmp_path, monkeypatch, fault):
     assert list_kept_numbers(open_store(tmp_path), 301) == list(range(300))
 
 
-def test_reopened_segment_drops_a_torn_record_and_keeps_its_expiry(tmp_path):
+def test_reopened_segment_drops_a_torn_record_and_keeps_its_expiry(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.box.storage.frames._BOOT_SEGMENT_COUNT_MAX", 1)
     clock = Clock()
     for number in range(4):  # a segment lasts 5,400 s
         open_store(tmp_path, clock).add_requests([create_request(number)])

@@ -157,6 +157,16 @@ def test_frames_of_a_boot_with_an_unset_clock_expire_with_the_next_boot(tmp_path
         clock.advance(3600)
 
 
+def test_setting_a_clock_that_resumed_from_the_shutdown_keeps_this_boots_frames(tmp_path):
+    clock = Clock()
+    for number in range(2):
+        (store := open_store(tmp_path, clock)).add_requests([create_request(number)])
+    clock.wall_s += 2 * 86_400
+    store.delete_expired()
+    for opened in (store, open_store(tmp_path, clock)):
+        assert list_kept_numbers(opened, 2) == [1]
+
+
 @pytest.mark.parametrize("off_days", [1, 7, 100, 10_000])
 def test_frames_of_a_box_that_was_off_are_deleted_at_its_boot(tmp_path, off_days):
     clock = Clock()

@@ -17,7 +17,7 @@ from mirabel.box.serving.refusals import REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frame_segments import Record
-from mirabel.box.storage.frames import StoredAnswer
+from mirabel.box.storage.frames import FrameStore, StoredAnswer
 from mirabel.box.storage.label_tokens import hash_id, hash_token, is_uuid
 from mirabel.box.storage.recent_answers import (
     ANSWER_COUNT_MAX_PER_ID,
@@ -38,6 +38,7 @@ _ID_PROBLEM = (
 )
 
 _Answer = AnsweredRequest | StoredAnswer
+_Rows = tuple[bytes | bytearray, list[int]]
 _WriteKey = tuple[int, int]  # the hash of a token or an id, and a task's index
 
 
@@ -156,9 +157,12 @@ class LabelEndpoint:
                     count_min = self._class_counts_min.get(task_index)
                     labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
                 except HttpError:
-                    if not (yield from self._is_verified(answer, task_index)):
-                        counts["unknown"] += 1
-                        continue
+                    # A stored task and row count may be damaged, unless the checksum holds.
+                    if isinstance(answer, StoredAnswer):
+                        rows = yield from self._read_rows(answer, task_index)
+                        if isinstance(rows, str):
+                            counts[rows] += 1
+                            continue
                     _require_model(has_model)
                     raise
                 key = (_get_token_hash(answer), task_index)
@@ -251,6 +255,8 @@ class LabelEndpoint:
         if self._frames and missing_hashes:
             future = self._frames.submit(lambda store: store.find_answers(missing_hashes))
             stored_by_hash = yield from wait_for(future)
+        store = self._frames.get_store() if self._frames else None
+        is_partial = store is not None and store.has_unreadable_index()
         # An id's search of the memory is last, so a request in both stores gets its mark in both.
         for entry_hash in missing_hashes:
             yield 0.0
@@ -260,7 +266,10 @@ class LabelEndpoint:
             if stored and requests:
                 token_hashes = set(map(_get_token_hash, requests[:ANSWER_COUNT_MAX_PER_ID]))
                 stored = [item for item in stored if item.record.token_hash not in token_hashes]
-            found[entry_hash] = None if stored is None else [*requests, *stored]
+            if stored is None or (is_partial and not stored and not requests):
+                found[entry_hash] = None
+            else:
+                found[entry_hash] = [*requests, *stored]
         return found
 
     def _match_label(
@@ -281,10 +290,13 @@ class LabelEndpoint:
             (task_index,) = indices
         answers = [answer for answer in answers if task_index in answer.task_indices]
         if len(answers) > 1:
-            inputs, _ = yield from self._read_rows(answers[0], task_index)
-            for answer in answers[1:]:
-                if not inputs or (yield from self._read_rows(answer, task_index))[0] != inputs:
+            inputs = None
+            for answer in answers:
+                if (rows := (yield from self._read_rows(answer, task_index))) == "dropped":
+                    return "dropped"
+                if isinstance(rows, str) or inputs not in (None, rows[0]):
                     return "ambiguous"
+                inputs = rows[0]
         for key_hash in (entry_hash, *map(_get_token_hash, answers)):
             if write := self._writes.get((key_hash, task_index)):
                 return task_index, write
@@ -292,21 +304,17 @@ class LabelEndpoint:
             return "unknown"
         return task_index, answers[0]
 
-    def _is_verified(self, answer: _Answer | LabelWrite, task_index: int) -> Steps[bool]:
-        """A stored answer's task and row count may be damaged, unless its checksum holds."""
-        if not isinstance(answer, StoredAnswer):
-            return True
-        return bool((yield from self._read_rows(answer, task_index))[0])
-
-    def _read_rows(
-        self, answer: _Answer, task_index: int
-    ) -> Steps[tuple[bytes | bytearray, list[int]]]:
-        """Return the inputs and the box's answers. The inputs are empty if they are gone."""
+    def _read_rows(self, answer: _Answer, task_index: int) -> Steps[_Rows | str]:
+        """Return the inputs and the box's answers, or how a label is counted without them."""
         yield 0.0
         if isinstance(answer, AnsweredRequest):
             return answer.inputs, answer.get_answers(task_index)
-        future = self._frames and self._frames.submit(lambda store: store.read_rows(answer))
-        return (future and (yield from wait_for(future))) or (b"", [])
+
+        def read_stored_rows(store: FrameStore) -> _Rows | str:
+            return store.read_rows(answer) or "unknown"
+
+        future = self._frames and self._frames.submit(read_stored_rows)
+        return (future and (yield from wait_for(future))) or "dropped"
 
     def _apply_label(
         self, key: _WriteKey, request_id: str, answer: _Answer | LabelWrite, labels: list[int]
@@ -315,9 +323,9 @@ class LabelEndpoint:
         if isinstance(answer, LabelWrite):
             return answer
         token_hash, task_index = key
-        inputs, answers = yield from self._read_rows(answer, task_index)
-        if not inputs:
-            return "unknown"
+        if isinstance(rows := (yield from self._read_rows(answer, task_index)), str):
+            return rows
+        inputs, answers = rows
         is_wrong = list(map(self._get_tasks()[task_index].is_wrong, answers, labels))
         source = answer.record if isinstance(answer, StoredAnswer) else answer
         provenance = (source.version, source.variant, token_hash)

@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 _SEGMENT_COUNT = 16
+_BOOT_SEGMENT_COUNT_MAX = 128  # from this many segments on, a boot continues the newest
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
 _RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a failure may be slow
@@ -120,6 +121,10 @@ class FrameStore:
     def count_bytes(self) -> int:
         """Any thread may call this."""
         return sum(segment.count_bytes() for segment in self._segments.copy())
+
+    def has_unreadable_index(self) -> bool:
+        """If so, `find_answers` may omit a stored answer. Any thread may call this."""
+        return not all(segment.is_loaded for segment in self._segments.copy())
 
     def add_requests(self, requests: Iterable[AnsweredRequest]) -> None:
         settings, now_s = self._settings, self._read_uptime()
@@ -273,14 +278,16 @@ class FrameStore:
             raise OSError(f"segments that cannot be deleted fill bytes_max={bytes_max}")
 
     def _get_open_segment(self) -> Segment:
-        """A boot continues the newest segment, so that restarts do not multiply the files."""
+        """A boot starts a segment, since setting the clock corrects only this boot's segments."""
         settings, wall_time_s = self._settings, self._read_wall_clock()
         number = round(1000 * self._read_uptime())
         if self._segments:
             newest = self._segments[-1]
             age_s = max(self._get_age_s(newest), abs(wall_time_s - newest.started_at_s))
+            has_many_segments = len(self._segments) >= _BOOT_SEGMENT_COUNT_MAX
             if (
                 newest is not self._failed_segment
+                and (has_many_segments or not newest.is_from_earlier_boot)
                 and age_s * _SEGMENT_COUNT < settings.expiry_s
                 and newest.count_bytes() * _SEGMENT_COUNT < settings.bytes_max
                 and newest.is_appendable()
