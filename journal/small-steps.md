@@ -30,7 +30,7 @@ on, nothing is promised, and `enroll` asks. The fleet's size now only selects a 
 | A small fleet trains only private variants | Rejected: they have no accuracy gate, and the training is lost when the fleet grows |
 | A setting in each replica's configuration | Rejected: replicas could disagree. The file gives only the initial value |
 | On for `init` with no box | Rejected: that is the default of `init`, and fleets of any size are then built by `enroll` |
-| After `off`, withhold the versions before it | Not built: a rollback, or version 1 from elsewhere, defeats it as before |
+| After `off`, withhold the versions before it | At first not built, since a rollback, or version 1 from elsewhere, defeats it. But then an upgrade gave later boxes every one-box delta that 0.4.0 had withheld (3 of 3, on real processes). Now one rule does it: a box that a small step's manifest omits gets no file from that round or before, except the current models |
 | End the confirmation once those versions are pruned | Not built: version 1 is always stored, and a rollback or canary can keep a small step's model current |
 
 ## Migration
@@ -43,7 +43,7 @@ fields, which leads to the same path.
 ## Costs
 
 - A fleet that ever committed a version with the setting on needs `--accept-small-steps` for each new box.
-- In a fleet that grew past two boxes under 0.4.0, the later boxes can download the small steps that are still stored. They could already derive their sum.
+- A fleet that may have small steps, as any from before 0.5.0, reads the manifests of its stored versions once after each command and each start of a replica.
 - The cap on one box's share of a step of three or more now also applies with the policy override, since the command can overrule that.
 
 ## The test

@@ -33,6 +33,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.restarts import restart_on_error
 from mirabel.coordinator.round_timer import RoundTimer
+from mirabel.coordinator.small_steps import SmallSteps
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.listener import create_event_loop
 
@@ -143,14 +144,15 @@ async def _restore_fleet(node: Node, replicated_keys: set[BlobKey]) -> None:
 
 def _create_application(node: Node) -> web.Application:
     leases = node.command_leases
+    small_steps = SmallSteps(node.replica, node.aggregator.policy.variants)
     application = web.Application(middlewares=[convert_errors, leases.expire_commands])
     for routes in (
         leases,
-        BoxRoutes(node),
+        BoxRoutes(node, small_steps),
         PeerRoutes(node),
         OperatorRoutes(node),
         InventoryRoutes(node),
-        PrivacyRoutes(node),
+        PrivacyRoutes(node, small_steps),
         PublishingRoutes(node),
         MaintenanceRoutes(node),
     ):

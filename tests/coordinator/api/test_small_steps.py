@@ -282,3 +282,35 @@ async def test_up_stores_the_setting_of_an_upgraded_cluster(replica, earlier_com
     await asyncio.to_thread(migrate_small_steps, replica.operator, replica.layout, lines.append)
     assert lines == [SMALL_STEPS_NOTICE] * is_shared
     assert (await run_command(replica, "small-steps"))["shares_small_steps"] == is_shared
+
+
+async def list_statuses(replica, box_id, digests):
+    """Return the statuses of each digest's model and delta."""
+    paths = [f"/v1/{kind}/{digest}" for digest in digests for kind in ("models", "deltas")]
+    return [(await replica.send_request("GET", path, box_id, "box"))[0] for path in paths]
+
+
+@pytest.mark.parametrize("is_upgraded", [True, False])
+async def test_later_box_gets_no_file_from_before_the_last_small_step(replica, is_upgraded):
+    async def list_digests():
+        manifests = await asyncio.to_thread(replica.operator.list_manifests)
+        return [first_digest, *(item.model_digest for item in manifests)]
+
+    first_digest = compute_digest(replica.config.initial_model_file.read_bytes())
+    for _ in range(2):
+        await commit_step(replica, "a")
+    await (remove_setting(replica) if is_upgraded else run_command(replica, "small-steps", "off"))
+    assert await list_statuses(replica, "b", await list_digests()) == [404] * 4 + [200, 404]
+    await commit_step(replica, "abc")
+    assert await list_statuses(replica, "b", await list_digests()) == [404] * 6 + [200] * 2
+    assert await list_statuses(replica, "a", await list_digests()) == [200, 404] + [200] * 6
+
+
+async def test_version_1_stays_withheld_after_the_small_steps_are_pruned(replica, monkeypatch):
+    """The oldest stored delta gives the model after the last small step."""
+    monkeypatch.setattr("mirabel.coordinator.protocol.records.RETAINED_VERSION_COUNT", 3)
+    for box_ids in ("a", "abc", "abc", "abc"):
+        await commit_step(replica, box_ids)
+    await remove_setting(replica)
+    digest = compute_digest(replica.config.initial_model_file.read_bytes())
+    assert await list_statuses(replica, "b", [digest]) == [404, 404]

@@ -168,7 +168,7 @@ def set_small_steps(
         return
     print(format_small_steps(state.shares_small_steps))
     if state.has_small_steps and not state.shares_small_steps:
-        print("Every box can still read those committed earlier, so `enroll` asks to confirm.")
+        print("The current model contains those committed earlier, so `enroll` asks to confirm.")
 
 
 @application.command("export", rich_help_panel=_PANEL)

@@ -21,7 +21,8 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
-from mirabel.coordinator.protocol.records import StoredModel, StoredVersion
+from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
+from mirabel.coordinator.small_steps import SmallSteps
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.learning.exchange.variants import STABLE
@@ -46,8 +47,9 @@ _REPORT_DECODER = msgspec.msgpack.Decoder(Report)
 
 
 class BoxRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, small_steps: SmallSteps) -> None:
         self._node = node
+        self._small_steps = small_steps
         self._replica = node.replica
         self._transfers = node.frontend.transfers
         self._tags_read_for_version = 0
@@ -147,7 +149,7 @@ class BoxRoutes:
         """Send the requested digest's blob from the newest model that the caller may see."""
         identity = await self._node.authenticate(request, "box", "operator")
         digest = parse_parameter("digest", request.match_info["digest"], Digest)
-        async for version in self._iterate_versions():
+        async for head, version in self._iterate_versions():
             for variant, stored in version.models.items():
                 if (key := find_key(stored, digest)) is None:
                     continue
@@ -155,19 +157,23 @@ class BoxRoutes:
                     offered = (await self._create_pointer(version, identity)).variants
                     if all(item.variant != variant for item in offered):
                         continue
+                if identity.role == "box" and await self._small_steps.is_file_withheld(
+                    head, key, identity.name
+                ):
+                    continue
                 content = await self._replica.archive.open_blob(key)
                 return await self._transfers.send_content(request, key.digest, content)
         raise UnknownVersionError(f"{request.path} is not stored, or is not for {identity.name}")
 
-    async def _iterate_versions(self) -> AsyncIterator[StoredVersion]:
+    async def _iterate_versions(self) -> AsyncIterator[tuple[Head, StoredVersion]]:
         """Yield the newest first, from this replica's view and then from a linearizable read."""
         head, archive = self._replica.view.get_head(), self._replica.archive
-        yield head.current
+        yield head, head.current
         for version in reversed((await archive.read_catalog(head)).versions):
-            yield version
+            yield head, version
         head, _ = await self._replica.head_store.read_existing_head()
         for version in reversed((await archive.read_catalog(head)).versions):
-            yield version
+            yield head, version
 
     async def _put_update(self, request: web.Request) -> web.Response:
         node = self._node
