@@ -74,6 +74,9 @@ Keeping labels for the remaining epochs makes no difference that these seeds res
 
 ## Wrong guesses
 
+A unit test took a restore to lower the round's number, but a restore raises it. Replicas called the lost round pruned, so on real processes
+none of 300 labels from before the outage was counted. They now answer `absent`.
+
 The first two attempts to reproduce the lost batch used a model with 44% accuracy, whose alarm never fired, and the third a night that only one box alarmed on.
 The late trainer looked like starvation alone, until a profile of the first step showed the import.
 

@@ -407,3 +407,15 @@ async def test_later_task_that_conflicts_with_the_backups_gate_data_stops_no_rou
     assert (await replica.decide_round(round_number)).round == round_number
     with pytest.raises(OperationError, match="numbered classes"):
         await publish_tasks(replica, task)
+
+
+@pytest.mark.parametrize("saved_round_count", [0, 2])
+async def test_update_of_a_round_that_the_restore_lost_is_absent(replica, saved_round_count):
+    """With any other verdict, the box would take the update's labels as used up."""
+    for round_number in range(1, saved_round_count + 1):
+        await replica.decide_round(round_number)
+    await save_backup(replica)
+    upload = replica.create_upload("box-a", *await replica.get_open_round())
+    await replica.send_upload(upload)
+    await restore_backup(replica)
+    assert (await replica.create_client("box-a").read_upload_status(upload)).state == "absent"

@@ -54,6 +54,16 @@ class ManifestHistory:
             return None
         return msgspec.json.decode(zstandard.decompress(frame), type=Manifest)
 
+    async def is_round_lost(self, head: Head, round_number: int, restored_round: int) -> bool:
+        """Return whether a round with no manifest followed the backup, and so was not pruned."""
+        if round_number >= restored_round:
+            return False
+        catalog = await self._archive.read_catalog(head)
+        histories, loose = catalog.histories, catalog.manifests
+        early_round = histories[0].last_round if histories else loose[0].round
+        # The restore's own manifest is the first if the backup had none.
+        return early_round < round_number or early_round == restored_round
+
     async def find_round_before_newest(self, head: Head, count: int) -> int:
         """Return the round after which `count` manifests remain. A restore leaves gaps."""
         catalog = await self._archive.read_catalog(head)

@@ -319,6 +319,9 @@ class Replica:
             if self._round_statuses[0] != round_number:
                 manifest = await self.history.read_manifest(head, round_number)
                 if manifest is None:
+                    restored_round = self._settings.restored_round
+                    if await self.history.is_round_lost(head, round_number, restored_round):
+                        return UploadStatus("absent", reason="a restore has undone the round")
                     return UploadStatus("unknown", reason="the round's manifest has been pruned")
                 self._round_statuses = (round_number, _index_statuses(manifest))
             return self._round_statuses[1].get(box_id, UploadStatus("absent"))
