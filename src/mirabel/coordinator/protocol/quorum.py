@@ -118,6 +118,7 @@ class ReplicaSet:
         calls: dict[asyncio.Task[Reply | UnavailableError], str] = {}
         replies: dict[str, Reply] = {}
         failures: dict[str, UnavailableError] = {}
+        absent_ids: list[str] = []  # those that failed while they were down or recovering
 
         async def collect_replies(timeout_s: float, return_when: str) -> bool:
             done, _ = await asyncio.wait(calls, timeout=timeout_s, return_when=return_when)
@@ -127,6 +128,8 @@ class ReplicaSet:
                     replies[replica_id] = result
                 else:
                     failures[replica_id] = result
+                    if not self.is_responsive(replica_id):
+                        absent_ids.append(replica_id)
             return bool(done)
 
         target_count = self.majority
@@ -141,6 +144,10 @@ class ReplicaSet:
                     raise NoQuorumError(failures)
                 if not await collect_replies(HEDGE_DELAY_S, asyncio.FIRST_COMPLETED):
                     target_count += 1
+                    # The pending calls may be to a replica whose disk hangs.
+                    for replica_id in list(filter(self.is_responsive, absent_ids)):
+                        absent_ids.remove(replica_id)
+                        unsent.append(replica_id)
             if calls and linger_s:
                 await collect_replies(linger_s, asyncio.ALL_COMPLETED)
             lingered = remove_superseded(replies)
