@@ -39,7 +39,7 @@ from mirabel.harness.history.run import read_run_info
 from mirabel.harness.scenario import DEFAULT_TASK_MIX, load_scenario
 
 DRIFT_DURATION_S = 20
-# Only etcd's log and database can make a replica answer wrongly, so they count twice.
+# etcd's log and database have no checksums that cover all damage, so they count twice.
 DAMAGED_FILE_KINDS = ["etcd_log", "etcd_database"] * 2
 DAMAGED_FILE_KINDS += ["etcd_snapshot", "log_record", "upload_log", "blob"]
 
@@ -82,7 +82,7 @@ def count_damage(directory):
                 and (item := json.loads(line))["what"]
             ):
                 counts[f"damaged {item['file']}: {item['what'].split()[0]}"] += 1
-            counts["etcd member replaced"] += b'"event":"etcd_learner_added"' in line
+            counts["etcd member replaced"] += b'"event":"etcd_member_added"' in line
     return counts
 
 

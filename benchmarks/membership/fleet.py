@@ -71,4 +71,5 @@ class Fleet:
         )
 
     def get_open_round(self):
-        return max(status.fleet.round for status in self.client.get_statuses().values())
+        statuses = self.client.get_statuses().values()
+        return max(status.fleet.round for status in statuses if status.fleet)

@@ -2,19 +2,20 @@
 
 import asyncio
 import json
+import shutil
 
 import pytest
 
 from mirabel.coordinator.backup import BackupReader
-from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.etcd_log import get_member_files
 from tests.support.commands import run_command
 from tests.support.coordinators import run_embedded_replicas
 
 pytestmark = pytest.mark.cluster
 
 
-@pytest.mark.parametrize("is_set_aside", [False, True])
-async def test_last_intact_copy_is_saved_with_a_warning(tmp_path, is_set_aside):
+@pytest.mark.parametrize("has_lost_etcd_files", [False, True])
+async def test_last_intact_copy_is_saved_with_a_warning(tmp_path, has_lost_etcd_files):
     async with run_embedded_replicas(tmp_path, 3) as (survivor, *others):
         await survivor.send_upload(survivor.create_upload("box-a"))
         await survivor.decide_round(1)
@@ -22,11 +23,10 @@ async def test_last_intact_copy_is_saved_with_a_warning(tmp_path, is_set_aside):
         await asyncio.to_thread(survivor.operator.revoke_box, "box-a")
         version = (await asyncio.to_thread(survivor.operator.roll_back, 1)).model.version
         await others[1].stop_and_delete_data()
-        if is_set_aside:
+        if has_lost_etcd_files:
             await survivor.stop()
-            storage = MemberStorage(survivor.config.data_dir, survivor.config.progress_dir)
-            storage.switch_to_empty(is_learner=True)
-            storage.wal_directory.mkdir()
+            for directory in get_member_files(survivor.config):
+                shutil.rmtree(directory)
             await survivor.start(waits_for_health=False)
 
         path = tmp_path / "backup.zip"

@@ -38,7 +38,7 @@ def test_unreadable_block_of_a_segment_loses_only_its_own_upload(block_index):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("pattern", ["*.wal", "etcd-indices", "progress"])
+@pytest.mark.parametrize("pattern", ["*.wal", "metadata.copy", "progress"])
 async def test_replica_with_an_unreadable_metadata_file_rejoins(tmp_path, monkeypatch, pattern):
     second_record_directory, open_path = tmp_path / "records", Path.open
 
@@ -60,12 +60,12 @@ async def test_replica_with_an_unreadable_metadata_file_rejoins(tmp_path, monkey
 
 
 @pytest.mark.cluster
-async def test_logs_that_are_readable_again_start_as_they_are(tmp_path, monkeypatch):
+async def test_copies_that_are_readable_again_start_as_they_are(tmp_path, monkeypatch):
     """Shared storage fails on every replica at once, so no member can be replaced."""
     open_path, failed_paths = Path.open, set()
 
-    def open_unless_log(path, *arguments, **options):
-        if path.suffix == ".wal":
+    def open_unless_copy(path, *arguments, **options):
+        if path.suffix == ".copy":
             failed_paths.add(path)
             raise OSError(errno.EIO, "Input/output error")
         return open_path(path, *arguments, **options)
@@ -76,7 +76,7 @@ async def test_logs_that_are_readable_again_start_as_they_are(tmp_path, monkeypa
     async with run_embedded_replicas(tmp_path, 3, record_root=tmp_path / "records") as replicas:
         await asyncio.gather(*(replica.stop() for replica in replicas))
         with monkeypatch.context() as patch:
-            patch.setattr(Path, "open", open_unless_log)
+            patch.setattr(Path, "open", open_unless_copy)
             starts = asyncio.gather(
                 *(replica.start() for replica in replicas[:2]), return_exceptions=True
             )

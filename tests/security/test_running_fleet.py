@@ -110,8 +110,10 @@ async def test_no_route_changes_anything_without_the_right_credential(cluster, o
     ]
     assert len(changes) >= 12
     for method, template in changes:
-        action = "remove" if "membership" in template else "freeze"
-        path = template.format(action=action, version=1, round=1, box_id="other-box")
+        action = "join" if "membership" in template else "freeze"
+        path = template.format(
+            action=action, version=1, round=1, box_id="other-box", role="box", name="other-box"
+        )
         for credential in (None, forged_credential):
             assert send_request(cluster, 0, method, path, credential)[0] == 401, path
         if path != "/v1/reports" and "/updates/" not in path:

@@ -13,7 +13,11 @@ from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.consensus.peers import create_peer_headers
+from mirabel.coordinator.consensus.peers import (
+    CLUSTER_HEADER,
+    create_peer_headers,
+    format_cluster_id,
+)
 from mirabel.coordinator.main import serve_replica
 from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.exchange.updates import create_random_update
@@ -62,6 +66,8 @@ class FleetAccess:
     async def send_request(self, method, path, name="operator", role="operator", **options):
         """Return the status and the body. `headers` may replace the credential."""
         headers = {"Authorization": f"Bearer {self.issue_credential(name, role)}"}
+        if role == "replica":
+            headers[CLUSTER_HEADER] = format_cluster_id(self.config.cluster_suffix)
         headers |= options.pop("headers", {})
         url = options.pop("url", self.urls[0])
         async with self.session.request(method, url + path, headers=headers, **options) as response:

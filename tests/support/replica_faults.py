@@ -13,6 +13,7 @@ import psutil
 
 from mirabel.harness.faults.damage import damage_file
 from tests.support.replica_network import PORT_KINDS
+from tests.support.replica_process import CRASH_STEPS
 from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
 from tests.support.waiting import wait_until
 
@@ -153,7 +154,7 @@ class FaultInjector:
         self._damaged.add(replica)
         self.kill_replica(replica)
         self._damage_disk(replica)
-        replica.start(crash_step=self._random.choice(["add", "remove", "switch", "promote"]))
+        replica.start(crash_step=self._random.choice(CRASH_STEPS))
         with contextlib.suppress(subprocess.TimeoutExpired):
             replica.process.wait(2)
             self.counts["interrupted_rejoin"] += 1
@@ -325,6 +326,6 @@ def run_random_faults(replicas, seed, phase_count, network=None):
         if int(replica.read_value("counter") or 0) < clients.highest_observed:
             clients.violations.append(f"{replica.config.id} ends below {clients.highest_observed}")
     counts = injector.counts + collections.Counter(writes=len(clients.acknowledged) - 1)
-    for event in ("etcd_learner_added", "etcd_logs_compared", "etcd_restarting"):
+    for event in ("etcd_member_added", "etcd_seeding"):
         counts[event] = sum(replica.count_events(event) for replica in replicas)
     return counts, clients.violations, max(resume_times_s)

@@ -15,31 +15,45 @@ from mirabel.common.files import open_data_directory
 from mirabel.common.logs import configure_logging
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.consensus import agreement, etcd_membership
+from mirabel.coordinator.consensus import etcd_membership, supervisor
+from mirabel.coordinator.consensus.copy_file import CopyFile
 from mirabel.coordinator.consensus.etcd_client import EtcdGateway
-from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.etcd_log import EtcdLog
+from mirabel.coordinator.consensus.etcd_process import EtcdProcess
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.harness.faults.disks import hang_disk_while
 
+CRASH_STEPS = ("join", "install", "start", "append")  # those of a rejoin, in order
+
 
 def install_crash(step):
-    """Kill this process after the member API call `step`, or after `switch`."""
-    call_member_api, switch = PeerClient.call_member_api, MemberStorage.switch_to_empty
+    """Kill this process after `step`: one of `CRASH_STEPS`, or "prepare" or "promise"."""
+    send_request, replace_copy = PeerClient.send_request, CopyFile.replace_copy
+    start, append_record = EtcdProcess.start, EtcdLog.append_record
 
     def crash_after(completed_step, result):
         if completed_step == step:
             os.kill(os.getpid(), signal.SIGKILL)
         return result
 
-    async def call_and_crash(self, peer, action, request):
-        return crash_after(action, await call_member_api(self, peer, action, request))
+    async def send_and_crash(self, peer_id, request, *arguments):
+        reply = await send_request(self, peer_id, request, *arguments)
+        return crash_after(type(request).__name__.lower(), reply)
 
-    PeerClient.call_member_api = call_and_crash
-    MemberStorage.switch_to_empty = lambda self, is_learner: crash_after(
-        "switch", switch(self, is_learner)
-    )
+    def replace_and_crash(self, promise, state):
+        is_installed = state is not None and state.generation == promise
+        crash_after("install" if is_installed else "promise", replace_copy(self, promise, state))
+
+    async def start_and_crash(*arguments):
+        crash_after("start", await start(*arguments))
+
+    async def append_and_crash(*arguments):
+        crash_after("append", await append_record(*arguments))
+
+    PeerClient.send_request, CopyFile.replace_copy = send_and_crash, replace_and_crash
+    EtcdProcess.start, EtcdLog.append_record = start_and_crash, append_and_crash
 
 
 def install_slow_link(path):
@@ -135,10 +149,10 @@ async def run_replica(config):
 if __name__ == "__main__":
     replica_config = read_toml(Path(sys.argv[1]), CoordinatorConfig)
     configure_logging(replica_config.id, os.environ.get("REPLICA_LOG_LEVEL", "info"))
-    if interval := os.environ.get("DATABASE_CHECK_INTERVAL_S"):
-        agreement.DATABASE_CHECK_INTERVAL_S = float(interval)
-    if count := os.environ.get("CATCH_UP_TIMEOUT_COUNT"):
-        etcd_membership.CATCH_UP_TIMEOUT_COUNT = int(count)
+    if interval := os.environ.get("FILE_CHECK_INTERVAL_S"):
+        etcd_membership.FILE_CHECK_INTERVAL_S = float(interval)
+    if count := os.environ.get("STALL_TIMEOUT_COUNT"):
+        supervisor.STALL_TIMEOUT_COUNT_RANGE = (int(count), int(count))
     if os.environ.get("SIMULATE_SLOW_LINK"):
         install_slow_link(replica_config.data_dir.with_suffix(".slow"))
     install_crash(sys.argv[2] if len(sys.argv) > 2 else None)

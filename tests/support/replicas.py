@@ -6,6 +6,7 @@ import functools
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -20,9 +21,9 @@ from mirabel.common.files import copy_sparse_file
 from mirabel.common.processes import exit_with_parent
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
+from mirabel.coordinator.consensus.copy_file import CopyFile
+from mirabel.coordinator.consensus.etcd_log import get_member_files
 from mirabel.coordinator.consensus.etcd_process import create_gateway
-from mirabel.coordinator.consensus.etcd_storage import MemberStorage
-from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.security.credentials import generate_secret, read_secret
@@ -117,23 +118,36 @@ class Replica:
     def wipe_disk(self):
         shutil.rmtree(self.config.data_dir, ignore_errors=True)
 
-    def get_storage(self):
-        return MemberStorage(self.config.data_dir, self.config.progress_dir)
+    def get_member_files(self):
+        return get_member_files(self.config)
 
-    def wait_for_published_log(self, holders):
-        """Wait until each of `holders` has stored the present length of this replica's log."""
-        index = self.get_storage().read_position().last_index
-        paths = [item.get_storage().log_record_path for item in holders]
-        wait_until(
-            lambda: all(
-                LogRecord(path, "", None).get_index(self.config.id) >= index for path in paths
-            )
-        )
+    def get_database_path(self):
+        return self.get_member_files().data_directory / "member/snap/db"
+
+    def read_copy(self):
+        """Return the `State` on the replica's disk."""
+        return CopyFile(self.config).read_copy()[1]
+
+    def has_snapshot(self):
+        return any(self.get_database_path().parent.glob("*.snap"))
 
     def wait_for_database(self, content):
         """etcd writes its database in batches, up to 100 ms after it has applied an entry."""
-        path = self.get_storage().data_directory / "member/snap/db"
-        wait_until(lambda: content in path.read_bytes())
+        wait_until(lambda: content in self.get_database_path().read_bytes())
+
+    def replace_in_database(self, old, new):
+        """Write in place, so that a running member sees the change through its memory map."""
+        path = self.get_database_path()
+        with path.open("r+b", buffering=0) as database:
+            for match in re.finditer(old, path.read_bytes()):
+                database.seek(match.start())
+                database.write(new)
+
+    def zero_log_from(self, content, size=1 << 16):
+        """Zero the log from the sector that has `content`. etcd takes that for a torn write."""
+        with next(self.get_member_files().wal_directory.glob("*.wal")).open("r+b") as log:
+            log.seek(log.read(1 << 20).index(content) // 512 * 512)
+            log.write(bytes(size))
 
     def call(self, *arguments, timeout_s=3.0):
         connection = http.client.HTTPConnection("127.0.0.1", self.config.port, timeout=timeout_s)
@@ -217,6 +231,13 @@ def start_replicas(replicas):
     for replica in replicas:
         replica.start()
     wait_until_joined(replicas)
+
+
+def restart_in_turn(replicas):
+    for replica in replicas:
+        replica.kill()
+        replica.start()
+        wait_until_joined([replica], 90)
 
 
 def wait_until_joined(replicas, timeout_s=30.0):

@@ -13,11 +13,11 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from mirabel.coordinator.config import ReplicaAddress
-from mirabel.coordinator.consensus.peers import PeerError
+from mirabel.coordinator.consensus.messages import PeerError
 from mirabel.coordinator.transport import worker
 from mirabel.wire.client import create_session
 from mirabel.wire.resolver import LastAddressResolver
-from tests.coordinator.consensus.test_agreement import serve_peers
+from tests.coordinator.consensus.test_peers import serve_peers
 from tests.support.waiting import wait_until_async
 
 
@@ -71,7 +71,7 @@ async def test_peer_with_a_hung_lookup_delays_no_call_to_another(nameserver, por
     )
     nameserver.blocked_names.add(dead.id)
     async with serve_peers(tmp_path) as (client,):
-        calls = [client.fetch_status(dead) for _ in range(50)]
+        calls = [client.send_command(dead, "probe") for _ in range(50)]
         errors = await asyncio.gather(*calls, return_exceptions=True)
         assert {type(error) for error in errors} == {PeerError}
         await client.send_command(healthy, "probe")

@@ -9,7 +9,7 @@ from pathlib import Path
 REPLICA_FILES = {
     "etcd log": "etcd-wal*/*/*.wal",
     "etcd database": "etcd*/*/member/snap/db",
-    "log record": "etcd-indices*",
+    "metadata copy": "metadata*.copy",
     "second record": "progress*",
     "uploads": "uploads/*.segment",
     "models": "blobs/*.model blobs/*.delta blobs/*.base",

@@ -92,7 +92,7 @@ class Download(Struct):
 class Store(Struct):
     """A replica's files after the run."""
 
-    records: dict[str, tuple[int, bytes]]  # by etcd key: the revision and the value
+    records: dict[str, tuple[int, bytes]]  # by key: the revision and the value
     blobs: dict[str, bool]  # by each file name that the head leads to: whether it is intact
 
 

@@ -62,7 +62,7 @@ async def record_run(
                 history.recovery_failures.append(repr(group.exceptions))
         await cluster.stop()
         if replica_count > 1 and not history.recovery_failures:
-            await read_stores(cluster)
+            read_stores(cluster)
     finally:
         (directory / "history.msgpack").write_bytes(msgspec.msgpack.encode(history))
         await cluster.stop()

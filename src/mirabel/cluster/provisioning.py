@@ -38,8 +38,8 @@ from mirabel.common.errors import InputError
 from mirabel.common.files import create_directory, lock_directory, sync_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress, TlsSettings
+from mirabel.coordinator.consensus.bootstrap import BOOTSTRAP_FILE_NAME
 from mirabel.coordinator.consensus.membership import bootstrap_replica
-from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.credentials import OPERATOR_NAME, Identity, generate_secret, issue_credential
 from mirabel.security.tls import is_loopback

@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 INDEX_NAME = "index.json"
 UNCONFIRMED_BACKUP_PATH = "/v1/replica/backup"
-WRITE_BATCH_KEY_COUNT = 32  # with their checksums, within etcd's 128 operations a transaction
+WRITE_BATCH_KEY_COUNT = 32  # far within the 1.5 MB that etcd accepts in one request
 # Of the keys in the metadata store that a backup holds, besides the head.
 SAVED_KEYS_PREFIX = os.path.commonpath([GENERATIONS_PREFIX, REGISTRY_PREFIX])
 ENTRY_BYTES_MAX = 1 << 30

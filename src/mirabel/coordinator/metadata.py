@@ -16,7 +16,7 @@ class MetadataUnavailableError(Exception):
 @dataclass(frozen=True, slots=True)
 class Entry:
     value: bytes
-    revision: int  # one counter for the whole store, which increases with every write
+    revision: int  # one counter for the whole store, which increases with every write, with gaps
 
 
 class MetadataStore(Protocol):

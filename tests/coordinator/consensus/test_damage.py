@@ -1,7 +1,7 @@
-"""One replica's etcd files are damaged while another replica is down or cut off."""
+"""etcd's files or a replica's own copy are damaged, also while another replica is down."""
 
 import contextlib
-import re
+import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,9 +10,13 @@ import msgspec
 import pytest
 
 from mirabel.cluster.ports import PortReservation
+from mirabel.coordinator.consensus.copy_file import CopyFile
+from mirabel.coordinator.consensus.etcd_log import LOG_KEY
+from mirabel.coordinator.consensus.state import Transaction, encode_record
+from mirabel.coordinator.metadata import Entry
+from mirabel.harness.faults.damage import damage_file
 from tests.support.replicas import (
     UnavailableError,
-    copy_directory,
     create_replicas,
     move_leadership,
     start_replicas,
@@ -21,22 +25,6 @@ from tests.support.replicas import (
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
-
-
-def zero_log_from(replica, content):
-    """Zero the log from the sector that has `content`. etcd takes that for a torn write."""
-    with next(replica.get_storage().wal_directory.glob("*.wal")).open("r+b") as log:
-        log.seek(log.read(1 << 20).index(content) // 512 * 512)
-        log.write(bytes(1 << 16))
-
-
-def replace_in_database(replica, old, new):
-    """Write in place, so that a running member sees the change through its memory map."""
-    path = replica.get_storage().data_directory / "member/snap/db"
-    with path.open("r+b", buffering=0) as database:
-        for match in re.finditer(old, path.read_bytes()):
-            database.seek(match.start())
-            database.write(new)
 
 
 def assert_no_other_value_is_read(replicas, expected, duration_s):
@@ -48,7 +36,7 @@ def assert_no_other_value_is_read(replicas, expected, duration_s):
                 assert replica.call("read_value", "version", timeout_s=0.3)[0] == expected
 
 
-def test_log_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp_path):
+def test_etcd_log_that_lost_an_acknowledged_write_loses_nothing(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:
         holder, damaged, lagging = replicas
         start_replicas(replicas)
@@ -57,8 +45,26 @@ def test_log_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp
         holder.write_value("value-20")
         for replica in (damaged, holder):
             replica.kill()
-        zero_log_from(damaged, b"value-20")
-        intact_directory = holder.get_storage().data_directory
+        damaged.zero_log_from(b"value-20")
+        for replica in (damaged, lagging):
+            replica.start()
+        assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=3)
+        start_replicas([holder])
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+
+
+def test_copy_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        holder, damaged, lagging = replicas
+        start_replicas(replicas)
+        lagging.kill()
+        holder.write_value("x" * 2000, key="padding")
+        holder.write_value("value-20")
+        for replica in (damaged, holder):
+            replica.kill()
+        path = CopyFile(damaged.config).path
+        content = path.read_bytes()
+        path.write_bytes(content[: content.index(b"value-20")].ljust(len(content), b"\0"))
         for replica in (damaged, lagging):
             replica.start()
         assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=1.5)
@@ -68,10 +74,9 @@ def test_log_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp
         holder.start()
         wait_until_joined(replicas)
         assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
-        assert intact_directory.exists()
 
 
-def test_replica_is_not_ready_until_another_database_agrees(tmp_path):
+def test_replica_is_not_ready_until_another_copy_agrees(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas, PortReservation() as ports:
         isolated = replicas[0]
         start_replicas(replicas)
@@ -83,52 +88,83 @@ def test_replica_is_not_ready_until_another_database_agrees(tmp_path):
             isolated.config, replicas=(isolated.config.address, *peers)
         )
         isolated.start()
-        wait_until(lambda: "confirm" in (isolated.get_waiting_reason() or "confirm"))
+        wait_until(
+            lambda: "without a reply" in (isolated.get_waiting_reason() or "without a reply")
+        )
         assert isolated.get_waiting_reason()
         with pytest.raises(UnavailableError):
             isolated.call("read_value", "version")
 
 
-def test_database_that_is_damaged_while_running_is_never_read_and_is_replaced(tmp_path):
+def test_database_that_is_damaged_while_running_is_never_read(tmp_path):
     with create_replicas(tmp_path) as replicas:
         damaged, intact, dead = replicas
         start_replicas(replicas)
         damaged.write_value("value-20")
+        damaged.wait_for_database(b"value-20")
         dead.kill()
-        directories = [item.get_storage().data_directory for item in (damaged, intact)]
-
-        def has_member_stopped():
-            """etcd can serve a record from memory until later writes have replaced it there."""
-            with contextlib.suppress(UnavailableError):
-                intact.call("write_value", str(time.monotonic()), 0, "")
-            replace_in_database(damaged, b"value-20", b"value-19")
-            for replica in (intact, damaged):
-                with contextlib.suppress(UnavailableError):
-                    assert replica.call("read_value", "version")[0] == "value-20"
-            return not damaged.list_members()
-
-        # Two databases differ and no third answers, so only the checksums can say which is wrong.
-        wait_until(has_member_stopped)
-        dead.start()
-        wait_until_joined(replicas)
+        for index in range(10):  # etcd serves a record from memory until later writes evict it
+            intact.write_value("", key=str(index))
+            damaged.replace_in_database(b"value-20", b"value-19")
+            assert [replica.read_value() for replica in (intact, damaged)] == ["value-20"] * 2
+        start_replicas([dead])
         assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
-        assert [directory.exists() for directory in directories] == [False, True]
 
 
-def test_periodic_check_finds_damage_in_a_key_that_nobody_reads(tmp_path, monkeypatch):
-    monkeypatch.setenv("DATABASE_CHECK_INTERVAL_S", "0.2")
+def test_periodic_check_repairs_a_copy_that_nobody_reads(tmp_path, monkeypatch):
+    monkeypatch.setenv("FILE_CHECK_INTERVAL_S", "0.2")
     with create_replicas(tmp_path) as replicas:
-        damaged, intact, _ = replicas
+        damaged = replicas[0]
         start_replicas(replicas)
-        intact.write_value("value-20")
+        damaged.write_value("value-20")
+        file = CopyFile(damaged.config)
+        wait_until(lambda: b"value-20" in file.path.read_bytes())
+        with file.path.open("r+b") as stream:
+            stream.seek(stream.read().index(b"value-20"))
+            stream.write(b"value-19")
+        wait_until(lambda: damaged.count_events("metadata_copy_damaged") and file.read_copy())
+        assert damaged.read_copy().entries["version"].value == b"value-20"
 
-        def is_damage_found():
-            intact.write_value("", key=str(time.monotonic()))  # evicts the record from memory
-            with contextlib.suppress(FileNotFoundError):
-                replace_in_database(damaged, b"value-20", b"value-19")
-            return damaged.count_events("etcd_database_damaged")
 
-        wait_until(is_damage_found)
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_every_etcd_file_of_every_replica_is_damaged(tmp_path, replica_count):
+    """First while they run, then while they are stopped. Revisions continue through both."""
+    generator, revisions = random.Random(0), []
+    with create_replicas(tmp_path, replica_count) as replicas:
+        start_replicas(replicas)
+        for value, are_stopped in (("value-20", False), ("value-21", True)):
+            replicas[0].write_value(value)
+            revisions.append(replicas[0].call_until_available("read_value", "version")[1])
+            for replica in replicas:
+                replica.wait_for_database(value.encode())
+            for replica in replicas if are_stopped else []:
+                replica.kill()
+            for replica in replicas:
+                for kind in ("etcd_log", "etcd_database"):
+                    damage_file(replica.config, kind, generator)
+                replica.get_database_path().write_bytes(b"")
+            if are_stopped:
+                start_replicas(replicas)
+            for replica in replicas:
+                replica.write_value(value, key=replica.config.id)
+                assert replica.call_until_available("read_value", "version") == [
+                    value,
+                    revisions[-1],
+                ]
+        assert revisions[0] < revisions[1]
+
+
+def test_damaged_record_in_the_log_of_every_member_is_skipped_by_a_reseed(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(replicas)
+        replicas[0].write_value("value-20")
+        revision = replicas[0].call_until_available("read_value", "version")[1]
+        record = encode_record(Transaction("id", {"version": Entry(b"value-21", revision)}))
+        request = {"key": LOG_KEY, "value": record.replace(b"value-21", b"value-19")}
+        replicas[0].call_member("kv/put", request)
+        wait_until(lambda: any(item.count_events("etcd_log_damaged") for item in replicas))
+        replicas[1].write_value("1", key="last")
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
 
 
 def test_damaged_database_is_not_copied_to_a_member_that_needs_a_snapshot(tmp_path):
@@ -141,10 +177,10 @@ def test_damaged_database_is_not_copied_to_a_member_that_needs_a_snapshot(tmp_pa
         damaged.wait_for_database(b"value-20")
         for replica in (damaged, intact):
             replica.kill()
-        replace_in_database(damaged, b"value-20", b"value-19")
+        damaged.replace_in_database(b"value-20", b"value-19")
         for replica in (damaged, lagging):
             replica.start()
-        wait_until(lambda: "without a reply" in (damaged.get_waiting_reason() or "without a reply"))
+        assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=1.5)
         intact.start()
         assert [replica.read_value() for replica in (lagging, intact)] == ["value-20"] * 2
 
@@ -157,27 +193,27 @@ def test_copy_from_just_before_the_last_write_does_not_vote(tmp_path):
         restored.save_disk()
         restored.send_signal(signal.SIGCONT)
         restored.write_value("20")
+        others[1].send_signal(signal.SIGSTOP)  # so that the next read needs the vote of `restored`
+        assert others[0].read_value() == "20"
+        others[1].send_signal(signal.SIGCONT)
         restored.kill()
         restored.restore_disk()
         start_count = restored.count_member_starts()
         start_replicas([restored])
         assert restored.count_member_starts() == start_count + 1
-        assert "has a log of" in restored.log_file.read_text()
+        assert restored.count_events("copy_is_old")
         assert [replica.read_value() for replica in (restored, *others)] == ["20"] * 3
 
 
 @pytest.mark.parametrize("has_progress_dir", [False, True])
 @pytest.mark.parametrize("are_restarted", [False, True])
-def test_damaged_databases_of_a_majority_are_rebuilt_from_the_intact_one(
-    tmp_path, has_progress_dir, are_restarted
-):
+def test_damaged_databases_of_a_majority_lose_nothing(tmp_path, has_progress_dir, are_restarted):
     """One fault causes this, if the damaged leader sends its database to a lagging member."""
     with create_replicas(tmp_path, has_progress_dir=has_progress_dir) as replicas:
         *damaged, intact = replicas
         start_replicas(replicas)
         intact.write_value("value-20")
         intact.call("write_entries", 1100, timeout_s=30)
-        intact_directory = intact.get_storage().data_directory
         for replica in damaged:
             replica.wait_for_database(b"value-20")
         if are_restarted:
@@ -189,7 +225,7 @@ def test_damaged_databases_of_a_majority_are_rebuilt_from_the_intact_one(
             intact.write_value("1", key="last")
             move_leadership(replicas, damaged[1])
         for replica in damaged:
-            replace_in_database(replica, b"value-20", b"value-19")
+            replica.replace_in_database(b"value-20", b"value-19")
         for replica in replicas if are_restarted else []:
             replica.start()
 
@@ -203,25 +239,23 @@ def test_damaged_databases_of_a_majority_are_rebuilt_from_the_intact_one(
         assert "restore a backup" not in str([item.get_waiting_reason() for item in damaged])
         assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
         assert [replica.read_value("last") for replica in replicas] == ["1"] * 3
-        assert intact_directory.exists()
 
 
-def test_member_that_applies_no_entries_gives_no_stale_read_and_is_replaced(tmp_path):
+def test_member_that_applies_no_entries_gives_no_stale_read(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:
         damaged, intact, _ = replicas
         start_replicas(replicas)
         damaged.write_value("value-19")
         damaged.wait_for_database(b"value-19")
         damaged.kill()
-        replace_in_database(damaged, b"consistent_index\0", b"consistent_index\1")
+        damaged.replace_in_database(b"consistent_index\0", b"consistent_index\1")
         intact.write_value("value-20")
         damaged.start()
         assert damaged.read_value() == "value-20"
-        assert damaged.count_events("etcd_learner_added")
 
 
 @pytest.mark.parametrize("shared_entry_count", [0, 1100])
-def test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snapshots(
+def test_damaged_databases_lose_nothing_if_the_intact_log_ends_before_their_snapshots(
     tmp_path, shared_entry_count
 ):
     with create_replicas(tmp_path) as replicas:
@@ -233,13 +267,10 @@ def test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snaps
         intact.kill()
         damaged[0].write_value("1", key="last")
         damaged[0].call("write_entries", 1100, 3, timeout_s=60)
-        position = intact.get_storage().read_position()
-        wait_until(
-            lambda: all(item.get_storage().read_snapshot_position() > position for item in damaged)
-        )
+        wait_until(lambda: all(item.has_snapshot() for item in damaged))
         for replica in damaged:
             replica.kill()
-            replace_in_database(replica, b"value-20", b"value-19")
+            replica.replace_in_database(b"value-20", b"value-19")
         for replica in replicas:
             replica.start()
         with contextlib.suppress(TimeoutError):
@@ -247,7 +278,6 @@ def test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snaps
         assert intact.get_waiting_reason() is None
         assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
         assert intact.read_value("last") == "1"
-        assert not intact.count_events("etcd_learner_added")
 
 
 def test_member_that_applied_a_lost_entry_changes_no_confirmed_value(tmp_path):
@@ -259,20 +289,14 @@ def test_member_that_applied_a_lost_entry_changes_no_confirmed_value(tmp_path):
         wait_until(lambda: all(item.call("get_disk_state") == "current" for item in replicas))
         lagging.kill()
         for replica in (diverged, damaged):
-            replica.process.send_signal(
-                signal.SIGSTOP
-            )  # its member runs on, and nothing is recorded
-        log_directory = damaged.get_storage().wal_directory
-        copy_directory(log_directory, tmp_path / "replica-log")
-        damaged.wait_for_database(b"\xffversion")
+            replica.process.send_signal(signal.SIGSTOP)  # its member runs on
         damaged.save_disk()
-        wait_until(
-            lambda: diverged.call_member("kv/put", {"key": b"version", "value": b"unconfirmed"})
-        )
+        revision = diverged.read_copy().entries["version"].revision
+        record = encode_record(Transaction("id", {"version": Entry(b"unconfirmed", revision)}))
+        wait_until(lambda: diverged.call_member("kv/put", {"key": LOG_KEY, "value": record}))
         diverged.wait_for_database(b"unconfirmed")
         for replica in (diverged, damaged):
             replica.kill()
-        copy_directory(tmp_path / "replica-log", log_directory)
         damaged.restore_disk()  # its member had not applied the entry
         start_replicas([damaged, lagging])
         lagging.write_value("1", key="last")

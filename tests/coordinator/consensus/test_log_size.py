@@ -1,10 +1,12 @@
-"""etcd's log fits on the 256 MB that the runbook asks for."""
+"""etcd's log fits in the 256 MB that uploads leave free, and the own copy is compacted."""
 
 import contextlib
 
 import pytest
 
-from tests.support.replicas import create_replicas, start_replicas
+from mirabel.coordinator.consensus.acceptor import APPENDED_BYTES_MAX
+from mirabel.coordinator.consensus.copy_file import CopyFile
+from tests.support.replicas import create_replicas, restart_in_turn, start_replicas
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
@@ -20,13 +22,21 @@ def test_log_fits_at_a_rotation_and_beside_a_replaced_members(tmp_path):
         flags = dict(item.split("=", 1) for item in replica.list_members()[0].cmdline()[1:])
         # At a rotation, one more segment awaits the purge, and the next one is preallocated.
         assert (int(flags["--max-wals"]) + 2) * SEGMENT_BYTES < USABLE_BYTES
-        replica.kill()
-        replica.get_storage().switch_to_empty(is_learner=True)
-        kept_bytes = sum(path.stat().st_size for path in replica.config.progress_dir.rglob("*"))
-        assert kept_bytes + 2 * SEGMENT_BYTES < USABLE_BYTES
+        restart_in_turn([replica])
+        paths = replica.config.data_dir.glob("etcd-wal/**/*")
+        assert sum(path.stat().st_size for path in paths) + SEGMENT_BYTES < USABLE_BYTES
 
 
-def test_log_keeps_one_segment_after_a_rotation_and_restarts_from_it(tmp_path):
+def test_own_copy_does_not_grow_with_the_number_of_writes(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(replicas)
+        for index in range(12):
+            replicas[0].write_value(f"{index:0900000d}")
+        assert CopyFile(replicas[0].config).path.stat().st_size < APPENDED_BYTES_MAX + 1_200_000
+        assert int(replicas[0].read_copy().entries["version"].value.lstrip(b"0")) >= 10
+
+
+def test_log_keeps_one_segment_after_a_rotation(tmp_path):
     # A write whose comparison fails enters the log, and leaves the database as it is.
     padding = {
         "compare": [{"key": b"absent", "target": "MOD", "mod_revision": 1}],
@@ -35,7 +45,7 @@ def test_log_keeps_one_segment_after_a_rotation_and_restarts_from_it(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:
 
         def list_segment_numbers():
-            paths = [path for item in replicas for path in item.config.progress_dir.rglob("*.wal")]
+            paths = [path for item in replicas for path in item.config.data_dir.rglob("*.wal")]
             return [int(path.name[:16], 16) for path in paths]
 
         def pad_until_rotated():
@@ -53,4 +63,3 @@ def test_log_keeps_one_segment_after_a_rotation_and_restarts_from_it(tmp_path):
             replica.kill()
         start_replicas(replicas)
         assert [replica.read_value() for replica in replicas] == ["20"] * 3
-        assert not any(replica.count_events("etcd_learner_added") for replica in replicas)

@@ -12,15 +12,18 @@ import pytest
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.config import EtcdSettings, ReplicaAddress
-from mirabel.coordinator.consensus.etcd_client import KeyRange
+from mirabel.coordinator.consensus.etcd_log import LOG_KEY, get_member_files
 from mirabel.coordinator.consensus.etcd_process import EtcdProcess, create_gateway
-from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import trust_disk
-from mirabel.coordinator.consensus.rejoin import get_restart_cluster
+from mirabel.coordinator.consensus.messages import Cluster
+from mirabel.coordinator.consensus.peer_urls import format_peer_url
+from mirabel.coordinator.consensus.state import Generation
 from mirabel.security.credentials import read_secret
+from tests.support.replica_process import CRASH_STEPS
 from tests.support.replicas import (
     UnavailableError,
     create_replicas,
+    restart_in_turn,
     start_replicas,
     wait_until_joined,
 )
@@ -64,25 +67,23 @@ def assert_waits_without_member(replica, missing_replica):
 
 
 async def read_from_stock_etcd(replicas):
-    """Start etcd on the replicas' disks with no rejoin procedure, and read the version."""
+    """Start etcd on the replicas' disks as they are, and return the index of its last record."""
     async with contextlib.AsyncExitStack() as stack:
         for config in (replica.config for replica in replicas):
             process = EtcdProcess(config, config.etcd, read_secret(config.secret_file))
             stack.push_async_callback(process.close)
-            await process.start(MemberStorage(config.data_dir, None), get_restart_cluster(config))
+            urls = (format_peer_url(config.id, "0", f"127.0.0.1:{config.etcd.peer_port}"),)
+            await process.start(get_member_files(config), Cluster(Generation(), urls, False))
         gateway = create_gateway(config, config.etcd, read_secret(config.secret_file))
         stack.push_async_callback(gateway.close)
-        return (
-            (await gateway.read_range(KeyRange(b"version"), timeout_s=30))
-            .decode_records()[0]
-            .value.decode()
-        )
+        return (await gateway.read_range({"key": LOG_KEY}, timeout_s=30))[0].version
 
 
 def test_stock_etcd_loses_an_acknowledged_write(tmp_path):
     with create_replicas(tmp_path) as replicas:
-        _, rolled_back, lagging = leave_last_write_on_one_disk(replicas)
-        assert asyncio.run(read_from_stock_etcd(rolled_back + lagging)) == "1"
+        holder, rolled_back, lagging = leave_last_write_on_one_disk(replicas)
+        last_index = asyncio.run(read_from_stock_etcd(rolled_back + lagging))
+        assert 0 < last_index < holder.read_copy().entries["version"].revision
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
@@ -132,13 +133,13 @@ def test_rejoin_resumes_after_a_crash_at_every_step(tmp_path):
         rejoining = replicas[0]
         rejoining.kill()
         rejoining.wipe_disk()
-        for step in ("add", "remove", "switch", "promote"):
+        for step in CRASH_STEPS:
             rejoining.start(crash_step=step)
             assert rejoining.process.wait(30) == -signal.SIGKILL
             replicas[1].write_value(step)
         start_replicas([rejoining])
         replicas[1].kill()
-        assert rejoining.read_value() == "promote"
+        assert rejoining.read_value() == CRASH_STEPS[-1]
 
 
 def test_interrupted_rejoins_block_no_other_replica(tmp_path):
@@ -148,7 +149,7 @@ def test_interrupted_rejoins_block_no_other_replica(tmp_path):
         for replica in replicas[:2]:
             replica.kill()
             replica.wipe_disk()
-            replica.start(crash_step="switch")
+            replica.start(crash_step="install")
             assert replica.process.wait(30) == -signal.SIGKILL
         replicas[2].write_value("20")
         replicas[2].kill()
@@ -174,10 +175,11 @@ def test_old_copy_with_the_bootstrap_mark_never_starts_a_new_cluster(tmp_path):
             replica.kill()
             replica.wipe_disk()
         restored.restore_disk()
+        seed_count = count_events(replicas, "etcd_seeding")
         for replica in (restored, *others):
             replica.start()
         wait_for_reason(restored, "only a minority of the replicas was bootstrapped")
-        assert restored.count_events("etcd_bootstrapping") <= 1
+        assert count_events(replicas, "etcd_seeding") == seed_count
 
 
 @pytest.mark.parametrize("lost_record_count", [0, 2])
@@ -198,11 +200,11 @@ def test_any_second_record_keeps_marked_copies_from_starting_a_cluster(tmp_path,
             replica.start()
         wait_until(
             lambda: (
-                count_events(replicas, "etcd_bootstrapping")
+                count_events(replicas, "etcd_seeding")
                 or all("restore a backup" in (item.get_waiting_reason() or "") for item in replicas)
             )
         )
-        assert not count_events(replicas, "etcd_bootstrapping")
+        assert not count_events(replicas, "etcd_seeding")
 
 
 def test_second_record_proves_only_a_current_disk(tmp_path):
@@ -240,15 +242,12 @@ def test_damaged_database_with_the_longest_log_harms_no_other_copy(tmp_path):
         with contextlib.suppress(UnavailableError):
             damaged.call("write_value", "uncommitted", 0, "", timeout_s=0.1)
         damaged.kill()
-        intact_directories = [item.get_storage().data_directory for item in (first, second)]
-        with (damaged.get_storage().data_directory / "member/snap/db").open("r+b") as database:
+        with damaged.get_database_path().open("r+b") as database:
             used_bytes = len(database.read().rstrip(b"\0"))
             database.seek(8192)  # after bbolt's two meta pages
             database.write(bytes(used_bytes - 8192))
         start_replicas(replicas)
         assert [replica.read_value() for replica in replicas] == ["20"] * 3
-        assert all(directory.exists() for directory in intact_directories)
-        assert "is damaged" in damaged.log_file.read_text()
 
 
 @pytest.mark.parametrize("damage", ["value", "log"])
@@ -259,17 +258,13 @@ def test_damage_that_etcd_does_not_notice_is_repaired(tmp_path, damage):
         damaged.write_value("value-20")
         damaged.wait_for_database(b"value-20")
         damaged.kill()
-        storage = damaged.get_storage()
         if damage == "value":
-            path = storage.data_directory / "member/snap/db"
-            path.write_bytes(path.read_bytes().replace(b"value-20", b"value-21"))
+            damaged.replace_in_database(b"value-20", b"value-21")
         else:
-            with next(storage.wal_directory.glob("*.wal")).open("r+b") as log:
-                log.seek(log.read(1 << 20).index(b"value-20") // 512 * 512)
-                log.write(bytes(4096))
+            damaged.zero_log_from(b"value-20", size=4096)
         start_replicas([damaged])
         assert damaged.read_value() == "value-20"
-        assert not storage.data_directory.exists()
+        assert b"value-21" not in damaged.get_database_path().read_bytes()
 
 
 def test_empty_disk_stops_no_peer_while_the_others_lack_a_quorum(tmp_path):
@@ -277,9 +272,7 @@ def test_empty_disk_stops_no_peer_while_the_others_lack_a_quorum(tmp_path):
         emptied, running, paused = replicas
         start_replicas(replicas)
         running.call("write_entries", 1100, timeout_s=30)
-        for replica in (running, paused):  # a restarted member has only the log since its snapshot
-            replica.kill()
-            start_replicas([replica])
+        restart_in_turn([running, paused])
         running.write_value("20")
         emptied.kill()
         emptied.wipe_disk()
@@ -293,18 +286,17 @@ def test_empty_disk_stops_no_peer_while_the_others_lack_a_quorum(tmp_path):
         assert running.list_members() + paused.list_members() == members
 
 
-def test_restart_changes_no_membership_unless_the_peers_know_the_disk_to_be_old(tmp_path):
+def test_restart_stops_no_peer_and_survives_another_crash_before_its_member_runs(tmp_path):
     with create_replicas(tmp_path) as replicas:
         restarted, dying, running = replicas
         start_replicas(replicas)
+        members = dying.list_members() + running.list_members()
         restarted.save_disk()
         restarted.write_value("20")
-        restarted.wait_for_published_log([running])
-        learner_count = count_events(replicas, "etcd_learner_added")
         restarted.kill()
         restarted.restore_disk()
         start_replicas([restarted])
-        assert count_events(replicas, "etcd_learner_added") == learner_count + 1
+        assert dying.list_members() + running.list_members() == members
 
         restarted.kill()
         start_count = restarted.count_member_starts()
@@ -313,7 +305,32 @@ def test_restart_changes_no_membership_unless_the_peers_know_the_disk_to_be_old(
         dying.kill()
         running.write_value("21")
         assert restarted.read_value() == "21"
-        assert count_events(replicas, "etcd_learner_added") == learner_count + 1
+
+
+@pytest.mark.parametrize("step", ["promise", "prepare", "install", "start"])
+def test_reseed_resumes_after_a_crash_of_every_replica_at_any_step(tmp_path, step):
+    with create_replicas(tmp_path) as replicas:
+        leave_last_write_on_one_disk(replicas)
+        for replica in replicas:
+            replica.start(crash_step=step)
+        wait_until(lambda: any(replica.process.poll() for replica in replicas))
+        for replica in replicas:
+            replica.kill()
+        start_replicas(replicas)
+        assert [replica.read_value() for replica in replicas] == ["20"] * 3
+
+
+def test_majority_of_lost_copies_is_not_seeded_from_the_remaining_one(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(replicas)
+        for replica in replicas:
+            replica.kill()
+        for replica in replicas[1:]:
+            replica.wipe_disk()
+        for replica in replicas:
+            replica.start()
+        for replica in replicas:
+            wait_for_reason(replica, "restore a backup")
 
 
 def test_operator_cannot_trust_an_emptied_disk_before_it_has_recovered(tmp_path):

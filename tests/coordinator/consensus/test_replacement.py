@@ -1,4 +1,4 @@
-"""A member is replaced only on evidence about its own disk, and then for good."""
+"""A replica whose member cannot work disturbs no peer, and a replaced machine stays replaced."""
 
 import os
 import shutil
@@ -16,12 +16,10 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.cluster
 
 
-def wait_for_starts_or_replacement(replica, start_count, timeout_s=60):
-    """Start `replica`. Return whether its member was replaced before `start_count` starts."""
+def wait_for_member_starts(replica, start_count, timeout_s=60):
     replica.log_file.write_text("")
     replica.start()
     wait_until(lambda: replica.count_member_starts() >= start_count, timeout_s)
-    return bool(replica.count_events("etcd_learner_added"))
 
 
 def create_successor(replica, ports):
@@ -50,7 +48,7 @@ def wrap_etcd(replica, wrapper, script):
     replica.config = replace(replica.config, etcd=settings)
 
 
-def test_cut_link_does_not_cost_an_intact_member_its_vote(tmp_path, monkeypatch):
+def test_cut_link_does_not_cost_an_intact_replica_its_copy(tmp_path, monkeypatch):
     with (
         create_replicas(tmp_path, has_progress_dir=True) as replicas,
         ReplicaNetwork(replicas) as network,
@@ -58,12 +56,14 @@ def test_cut_link_does_not_cost_an_intact_member_its_vote(tmp_path, monkeypatch)
         excluded, emptied, intact = replicas
         start_replicas(replicas)
         excluded.write_value("20")
+        members = emptied.list_members() + intact.list_members()
         excluded.kill()
         for replica in (emptied, intact):
             network.cut_both_ways(excluded, replica, ["etcd"])
         with monkeypatch.context() as patch:
-            patch.setenv("CATCH_UP_TIMEOUT_COUNT", "1")
-            assert not wait_for_starts_or_replacement(excluded, 4)
+            patch.setenv("STALL_TIMEOUT_COUNT", "1")
+            wait_for_member_starts(excluded, 4)
+        assert emptied.list_members() + intact.list_members() == members
         for replica in (excluded, emptied):
             replica.kill()
         emptied.wipe_disk()
@@ -72,7 +72,7 @@ def test_cut_link_does_not_cost_an_intact_member_its_vote(tmp_path, monkeypatch)
         assert [replica.read_value() for replica in replicas] == ["20"] * 3
 
 
-def test_exits_that_the_machine_causes_are_not_damage(tmp_path):
+def test_exits_that_the_machine_causes_stop_no_peer(tmp_path):
     """The wrapper fails as Go does at a limit on threads, whatever the member's files hold."""
     limit_file = tmp_path / "thread-limit"
     script = (
@@ -85,22 +85,26 @@ def test_exits_that_the_machine_causes_are_not_damage(tmp_path):
         start_replicas(replicas)
         limited.kill()
         limit_file.touch()
-        assert not wait_for_starts_or_replacement(limited, 4)
+        members = [replica.list_members() for replica in replicas[1:]]
+        wait_for_member_starts(limited, 4)
+        assert [replica.list_members() for replica in replicas[1:]] == members
         limit_file.unlink()
         wait_until_joined(replicas)
 
 
-def test_member_that_hangs_on_its_files_is_replaced(tmp_path):
-    """The wrapper hangs on any data directory that has the file `damage`, also on a copy."""
+@pytest.mark.parametrize("restarted_count", [1, 3])
+def test_files_that_hang_etcd_block_no_restart(tmp_path, restarted_count):
+    """The wrapper hangs on any data directory that has the file `damage`."""
     script = 'for flag; do [ -e "${flag#--data-dir=}/damage" ] && exec sleep 600; done'
     with create_replicas(tmp_path) as replicas:
         damaged = replicas[0]
         wrap_etcd(damaged, tmp_path / "etcd", script)
         start_replicas(replicas)
         damaged.write_value("20")
-        damaged.kill()
-        (damaged.get_storage().data_directory / "damage").touch()
-        assert wait_for_starts_or_replacement(damaged, 2, timeout_s=120)
+        for replica in reversed(replicas[:restarted_count]):
+            replica.kill()
+        (damaged.get_member_files().data_directory / "damage").touch()
+        start_replicas(replicas[:restarted_count])
         assert damaged.read_value() == "20"
 
 
@@ -111,13 +115,11 @@ def test_files_of_a_removed_member_never_run_again(tmp_path):
         damaged.write_value("value-20")
         damaged.wait_for_database(b"value-20")
         damaged.kill()
-        path = damaged.get_storage().data_directory / "member/snap/db"
-        path.write_bytes(path.read_bytes().replace(b"value-20", b"value-21"))
-        damaged.start(crash_step="remove")
+        damaged.replace_in_database(b"value-20", b"value-21")
+        damaged.start(crash_step="join")
         assert damaged.process.wait(30) == -signal.SIGKILL
-        assert wait_for_starts_or_replacement(damaged, 1)
-        log = damaged.log_file.read_text()
-        assert log.index("etcd_learner_added") < log.index("to join a quorum")
+        start_replicas([damaged])
+        assert b"value-21" not in damaged.get_database_path().read_bytes()
         assert damaged.read_value() == "value-20"
 
 
@@ -131,7 +133,7 @@ def test_replaced_machine_exits_when_it_returns(tmp_path):
         start_replicas([successor])
         replaced.log_file.write_text("")
         replaced.start()
-        wait_until(lambda: replaced.process.poll() or replaced.count_events("etcd_learner_added"))
+        wait_until(lambda: replaced.process.poll() or replaced.count_events("etcd_member_added"))
         expected = f"was replaced by the machine at 127.0.0.1:{successor.config.etcd.peer_port}"
         assert expected in replaced.log_file.read_text()
         assert successor.read_value() == "20"
@@ -145,33 +147,12 @@ def test_empty_disk_cannot_displace_the_replica_that_runs_at_the_configured_addr
         replicas.append(second := create_successor(running, ports))
         second.start()
         wait_until(lambda: "already runs" in (second.get_waiting_reason() or "already runs"))
-        assert not second.count_events("etcd_learner_added")
+        assert not second.count_events("etcd_member_added")
         running.kill()
         assert second.read_value() == "20"
 
 
-def test_pause_during_the_run_of_a_copy_is_no_hang(tmp_path, monkeypatch):
-    """The wrapper pauses the replica for 32 s when it first runs a copy of its files."""
-    script = (
-        f'case "$*" in *force-new-cluster=true*) if mkdir {tmp_path}/paused; then\n'
-        "sleep 1; kill -STOP $PPID; sleep 32; kill -CONT $PPID; fi; esac"
-    )
-    with (
-        create_replicas(tmp_path, has_progress_dir=True) as replicas,
-        ReplicaNetwork(replicas) as network,
-    ):
-        excluded, *others = replicas
-        wrap_etcd(excluded, tmp_path / "etcd", script)
-        start_replicas(replicas)
-        excluded.kill()
-        for replica in others:
-            network.cut_both_ways(excluded, replica, ["etcd"])
-        monkeypatch.setenv("CATCH_UP_TIMEOUT_COUNT", "1")
-        assert not wait_for_starts_or_replacement(excluded, 2, timeout_s=120)
-        assert (tmp_path / "paused").exists()
-
-
-def test_replaced_machine_with_an_empty_disk_leaves_a_stopped_successor_its_member(tmp_path):
+def test_replaced_machine_with_an_empty_disk_leaves_a_stopped_successor_its_id(tmp_path):
     with create_replicas(tmp_path) as replicas, PortReservation() as ports:
         replaced = replicas[0]
         start_replicas(replicas)
@@ -182,6 +163,6 @@ def test_replaced_machine_with_an_empty_disk_leaves_a_stopped_successor_its_memb
         replaced.wipe_disk()
         replaced.start()
         wait_until(lambda: "was replaced" in (replaced.get_waiting_reason() or "was replaced"), 60)
-        assert not replaced.count_events("etcd_learner_added")
+        assert not replaced.count_events("etcd_member_added")
         start_replicas([successor])
-        assert successor.count_events("etcd_learner_added") == 1
+        assert successor.read_value() is None

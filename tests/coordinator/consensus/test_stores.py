@@ -142,7 +142,7 @@ def test_etcd_ports_require_a_certificate_from_the_fleets_secret(
     assert request_version(derive_authority(read_secret(config.secret_file), "mirabel etcd")) == 200
 
 
-@pytest.mark.parametrize("path", ["status", "confirm", "barrier", "member/remove", "trust"])
+@pytest.mark.parametrize("path", ["poll", "confirm", "prepare", "join", "install", "trust"])
 def test_membership_routes_require_a_replicas_credential(etcd_replicas, path):
     config = etcd_replicas[0].config
     secret = read_secret(config.secret_file)

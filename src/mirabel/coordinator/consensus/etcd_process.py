@@ -11,17 +11,17 @@ import socket
 import ssl
 import subprocess
 import tempfile
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Literal
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from mirabel.common.errors import OperationError
 from mirabel.common.processes import exit_with_parent
-from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
+from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus.etcd_client import EtcdGateway
-from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.messages import Cluster
+from mirabel.coordinator.consensus.peer_urls import parse_replica_id
 from mirabel.security.certificates import derive_authority, issue_certificate
 
 logger = logging.getLogger(__name__)
@@ -32,52 +32,13 @@ TESTED_VERSIONS = ((3, 4, 16), (3, 5, 16))
 FAST_FAILOVER_VERSION_MIN = (3, 4, 20)
 # A leadership transfer takes a few round trips. After it, etcd only waits for its connections.
 STOP_TIMEOUT_S = 0.3
-STATE_POLL_INTERVAL_S = 1.0
 # The Raft log stays in memory until a snapshot, by default for 100,000 entries.
 SNAPSHOT_ENTRY_COUNT = 1000
-# A member can reload its log only from a snapshot file. These outlast a 64 MB segment of the log.
-SNAPSHOT_FILE_COUNT_MAX = 1000
-# An exit with one of these messages says nothing about the content of the member's files.
-_ENVIRONMENT_ERROR_PATTERN = re.compile(
-    "no space left|quota exceeded|input/output error|read-only file system|permission denied|"
-    "too many open files|cannot allocate memory|out of memory|cannot assign|already in use"
-)
 
 
-@dataclass(frozen=True, slots=True)
-class InitialCluster:
-    """etcd reads the peers only if it has no log yet. "alone" removes every other member."""
-
-    state: Literal["new", "existing", "alone"]
-    peer_urls: tuple[str, ...]
-    # If false, the member can send a peer every entry that it has loaded.
-    compacts_log: bool = True
-
-
-@dataclass(frozen=True, slots=True)
-class MemberExit:
-    reason: str
-    is_killed: bool
-    may_be_damage: bool  # neither a signal nor a known fault of the machine explains the exit
-    # etcd found its own state inconsistent, or stopped because the cluster has removed the member.
-    is_damage: bool
-
-
-def format_peer_url(replica: ReplicaAddress, incarnation: str = "0") -> str:
-    """Return a peer URL whose user name identifies one incarnation of `replica`.
-
-    A member without a log takes its id from the first peer that answers, by matching peer URLs. If
-    the URL never changed, a lagging peer could give it the id and vote of its predecessor.
-    """
-    return f"https://{replica.id}.{incarnation}@{urlsplit(replica.etcd_peer_url or '').netloc}"
-
-
-def parse_replica_id(peer_url: str) -> str:
-    return (urlsplit(peer_url).username or "").partition(".")[0]
-
-
-def parse_address(peer_url: str) -> str:
-    return peer_url.rpartition("@")[2]
+class MemberFiles(NamedTuple):
+    data_directory: Path
+    wal_directory: Path
 
 
 class EtcdProcess:
@@ -93,21 +54,22 @@ class EtcdProcess:
         self._descriptors = _create_tls_files(config, secret)
         self._ca_path, self._key_pair_path = (f"/proc/self/fd/{fd}" for fd in self._descriptors)
         self._process: asyncio.subprocess.Process | None = None
+        self._exit: asyncio.Task[str] | None = None
 
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.returncode is None
 
-    async def start(self, storage: MemberStorage, cluster: InitialCluster) -> None:
+    async def start(self, files: MemberFiles, cluster: Cluster, *extra_flags: str) -> None:
         """Start the member. The kernel kills it when the calling thread exits."""
-        await asyncio.to_thread(storage.create_directories)
         # The caller's ETCD_* and proxy variables must not reconfigure the member.
         environment = {"GOMAXPROCS": "2"}
         if platform.machine() == "aarch64" and self._version < (3, 5):
             environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
         self._process = await asyncio.create_subprocess_exec(
             self._executable,
-            *(f"--{name}={value}" for name, value in self._build_flags(storage, cluster).items()),
+            *(f"--{name}={value}" for name, value in self._build_flags(files, cluster).items()),
+            *extra_flags,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
@@ -115,41 +77,19 @@ class EtcdProcess:
             pass_fds=self._descriptors,
             preexec_fn=partial(exit_with_parent, os.getpid()),
         )
+        self._exit = asyncio.create_task(_forward_log(self._process))
 
-    async def wait_for_exit(self) -> MemberExit:
-        """Forward the log until the member exits. Return why, and whether its files may be why."""
-        process = self._process
-        if process is None or process.stderr is None:
+    async def wait_for_exit(self) -> str:
+        """Return why the member has exited."""
+        if self._exit is None:
             raise RuntimeError("the etcd member was never started")
-        last_message, is_environment_error, has_panicked = "", False, False
-        async for line in process.stderr:
-            text = line.decode(errors="replace").rstrip()
-            logger.debug("etcd_output", extra={"line": text})
-            if text.startswith(("{", "panic:")) or not last_message:
-                last_message = text[:500]
-            is_environment_error |= bool(_ENVIRONMENT_ERROR_PATTERN.search(text))
-            has_panicked |= text.startswith(("panic:", "unexpected fault address"))
-        status = await process.wait()
-        reason = f"etcd exited with status {status}: {last_message}"
-        may_be_damage = status >= 0 and not is_environment_error
-        is_damage = status == 0 or (may_be_damage and has_panicked)
-        return MemberExit(reason, status < 0, may_be_damage, is_damage)
-
-    async def wait_until_stopped(self) -> None:
-        """Return once a signal such as SIGSTOP has stopped the member."""
-        while True:
-            with contextlib.suppress(OSError):
-                if self._process is not None and self.is_running:
-                    status = Path(f"/proc/{self._process.pid}/status").read_bytes()
-                    if b"\nState:\tT" in status:
-                        return
-            await asyncio.sleep(STATE_POLL_INTERVAL_S)
+        return await asyncio.shield(self._exit)
 
     async def kill(self) -> None:
         if self._process is not None:
             with contextlib.suppress(ProcessLookupError):
                 self._process.kill()
-            await self._process.wait()
+            await self.wait_for_exit()
 
     async def close(self) -> None:
         """Stop the member. On SIGTERM a leader first transfers its leadership."""
@@ -157,35 +97,35 @@ class EtcdProcess:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 self._process.terminate()
                 async with asyncio.timeout(STOP_TIMEOUT_S):
-                    await self._process.communicate()
+                    await self.wait_for_exit()
         await self.kill()
         for descriptor in self._descriptors:
             os.close(descriptor)
 
-    def _build_flags(self, storage: MemberStorage, cluster: InitialCluster) -> dict[str, object]:
+    def _build_flags(self, files: MemberFiles, cluster: Cluster) -> dict[str, object]:
         peer_urls = {parse_replica_id(url): url for url in cluster.peer_urls}
         flags: dict[str, object] = {
             "name": self._config.id,
-            "data-dir": storage.data_directory,
-            "wal-dir": storage.wal_directory,
+            "data-dir": files.data_directory,
+            "wal-dir": files.wal_directory,
             "listen-client-urls": self._client_url,
             "advertise-client-urls": self._client_url,
             "listen-peer-urls": f"https://{self._peer_host}:{self._settings.peer_port}",
             "initial-advertise-peer-urls": peer_urls[self._config.id],
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-            "initial-cluster-state": "new" if cluster.state == "new" else "existing",
-            "force-new-cluster": str(cluster.state == "alone").lower(),
-            "initial-cluster-token": self._config.fleet.fleet_id + self._config.cluster_suffix,
+            "initial-cluster-state": "new" if cluster.is_new else "existing",
+            # The cluster's id derives from it, so members of other generations are refused.
+            "initial-cluster-token": f"{self._config.fleet.fleet_id}-{cluster.generation.nonce}",
+            # No member starts on existing files, so they need not survive a power loss.
+            "unsafe-no-fsync": "true",
             "heartbeat-interval": self._settings.election_timeout_ms // 10,
             "election-timeout": self._settings.election_timeout_ms,
             "pre-vote": "true",
-            # The strict check refuses to add a learner unless every voter has been connected for
-            # 5 s. A learner does not change the quorum, and only stopped members are removed.
+            # The strict check refuses a change unless every member has been connected for 5 s.
             "strict-reconfig-check": "false",
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
-            "snapshot-count": SNAPSHOT_ENTRY_COUNT if cluster.compacts_log else 2**62,
-            "max-snapshots": SNAPSHOT_FILE_COUNT_MAX,
+            "snapshot-count": SNAPSHOT_ENTRY_COUNT,
             # With the segment that awaits a purge and the preallocated one, the peak is 192 MB.
             "max-wals": 1,
             "logger": "zap",
@@ -199,6 +139,16 @@ class EtcdProcess:
         # Behind NAT or a proxy, a peer's source address is not in its certificate.
         flags["experimental-peer-skip-client-san-verification"] = "true"
         return flags
+
+
+async def _forward_log(process: asyncio.subprocess.Process) -> str:
+    last_message = ""
+    while process.stderr and (chunk := await process.stderr.read(1 << 16)):
+        for text in chunk.decode(errors="replace").splitlines():
+            logger.debug("etcd_output", extra={"line": text})
+            if text.startswith(("{", "panic:")) or not last_message:
+                last_message = text[:500]
+    return f"etcd exited with status {await process.wait()}: {last_message}"
 
 
 def create_gateway(config: CoordinatorConfig, settings: EtcdSettings, secret: bytes) -> EtcdGateway:

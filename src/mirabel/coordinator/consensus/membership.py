@@ -10,21 +10,22 @@ from aiohttp import hdrs, web
 from mirabel.common.errors import OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, check_config
-from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
-from mirabel.coordinator.consensus.peers import (
-    CLUSTER_HEADER,
-    CLUSTER_MISMATCH,
-    ROUTE_PREFIX,
-    PeerClient,
-    PeerError,
-    format_cluster_id,
-)
-from mirabel.coordinator.consensus.progress import ProgressCounter
-from mirabel.coordinator.consensus.rejoin import (
+from mirabel.coordinator.consensus.bootstrap import (
     BOOTSTRAP_FILE_NAME,
     describe_missing_restore_table,
     may_bootstrap,
 )
+from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
+from mirabel.coordinator.consensus.messages import PeerError
+from mirabel.coordinator.consensus.peers import (
+    CLUSTER_HEADER,
+    CLUSTER_MISMATCH,
+    RECIPIENT_HEADER,
+    ROUTE_PREFIX,
+    PeerClient,
+    format_cluster_id,
+)
+from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.consensus.sqlite_store import DamagedStoreError, SqliteStore
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.security.credentials import (
@@ -44,7 +45,7 @@ Handler = Callable[[web.Request, str], Awaitable[web.Response]]  # also takes th
 def bootstrap_replica(config: CoordinatorConfig) -> None:
     """Mark an empty data directory as belonging to a new fleet.
 
-    The mark takes effect only if every replica answers and none has ever seen a leader.
+    The mark takes effect only if every replica answers and none shows that the fleet has run.
     """
     create_directory(config.data_dir)
     if any(path.name != "lost+found" for path in config.data_dir.iterdir()):
@@ -145,7 +146,7 @@ class Membership:
 
     @property
     def waiting_reason(self) -> str | None:
-        """Why the replica's member is not a running voter, or `None` if it is."""
+        """Why the replica has not joined the store, or `None` if it has."""
         return self._backend.waiting_reason
 
     @property
@@ -162,41 +163,31 @@ class Membership:
         await self._backend.watch_member()
 
     async def read_unconfirmed_entries(self) -> dict[str, Entry]:
-        """Return every entry of the newest intact copy on this disk. It needs no quorum."""
+        """Return every entry of this replica's own copy. It needs no quorum."""
         return await self._backend.read_unconfirmed_entries()
 
     async def stop(self) -> None:
         await self._backend.stop()
 
     async def verify_cluster(self, peer_id: str, cluster_id: str | None) -> None:
-        """Raise `AuthorizationError` unless a message with `cluster_id` is from this cluster.
-
-        Release 0.3.0 names its cluster only in its status, so that is requested for `None`.
-        """
-        peer = next((item for item in self._config.peers if item.id == peer_id), None)
-        if cluster_id is None and peer and isinstance(self._backend, EtcdMembership):
-            try:
-                await self._backend.verify_peer(peer)
-            except PeerError as error:
-                raise AuthorizationError(f"cannot verify {peer_id}: {error}") from None
-        elif (cluster_id or format_cluster_id("")) != format_cluster_id(
-            self._config.cluster_suffix
-        ):
-            raise AuthorizationError(CLUSTER_MISMATCH)
+        """Raise `AuthorizationError` unless a message with `cluster_id` is from this cluster."""
+        if cluster_id != format_cluster_id(self._config.cluster_suffix):
+            raise AuthorizationError(f"{peer_id}: {CLUSTER_MISMATCH}")
 
     async def _handle_request(self, handler: Handler, request: web.Request) -> web.Response:
         header = request.headers.get(hdrs.AUTHORIZATION)
         try:
             sender_id = verify_authorization(self._secret, header, "replica").name
-            if CLUSTER_HEADER in request.headers:
-                await self.verify_cluster(sender_id, request.headers[CLUSTER_HEADER])
+            await self.verify_cluster(sender_id, request.headers.get(CLUSTER_HEADER))
+            if (recipient_id := request.headers.get(RECIPIENT_HEADER)) != self._config.id:
+                raise web.HTTPConflict(text=f"this is {self._config.id}, not {recipient_id}")
             return await handler(request, sender_id)
         except AuthenticationError as error:
             raise web.HTTPUnauthorized(text=str(error)) from None
         except AuthorizationError as error:
             raise web.HTTPForbidden(text=str(error)) from None
-        except (MetadataUnavailableError, OSError) as error:
-            raise web.HTTPServiceUnavailable(text=str(error)) from None
+        except (MetadataUnavailableError, OSError, PeerError) as error:
+            raise web.HTTPServiceUnavailable(text=str(error) or "timed out") from None
 
     async def _handle_trust(self, request: web.Request, sender_id: str) -> web.Response:
         if self.progress.is_old:

@@ -10,7 +10,7 @@ import logging
 
 from mirabel.coordinator.config import ReplicaAddress
 from mirabel.coordinator.consensus.etcd_client import EtcdGateway
-from mirabel.coordinator.consensus.etcd_process import parse_replica_id
+from mirabel.coordinator.consensus.peer_urls import parse_replica_id
 from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.metadata import MetadataUnavailableError
 

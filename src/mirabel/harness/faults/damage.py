@@ -17,7 +17,7 @@ _PATTERNS: dict[FileKind, str] = {
     "etcd_log": "etcd-wal*/*/*.wal",
     "etcd_database": "etcd*/*/member/snap/db",
     "etcd_snapshot": "etcd*/*/member/snap/*.snap",
-    "log_record": "etcd-indices*",
+    "log_record": "metadata*.copy",
     "upload_log": "uploads/*.segment",
     "blob": "blobs/[!.]*",
     "second_record": "progress*",

@@ -7,32 +7,24 @@ import msgspec
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS
-from mirabel.coordinator.consensus.etcd_process import create_gateway
-from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.consensus.copy_file import CopyFile
 from mirabel.coordinator.protocol.records import HEAD_KEY, Catalog, Head
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.security.credentials import read_secret
 
 
 async def find_store_difference(configs: Sequence[CoordinatorConfig]) -> str | None:
-    """Every etcd member must have the same keys, and every disk each blob that the head names."""
+    """Every disk must have the same entries, and each blob that the head names."""
     expected = None
     for config in configs:
         if config.etcd is None:
             return None
-        gateway = create_gateway(config, config.etcd, read_secret(config.secret_file))
-        try:
-            result = await gateway.read_range(expected.key_range if expected else ALL_KEYS)
-        except MetadataUnavailableError as error:
-            return f"{config.id} does not return its database: {error}"
-        finally:
-            await gateway.close()
-        expected = expected or result
-        if result.raw_records != expected.raw_records:
-            return f"the databases of {configs[0].id} and {config.id} differ"
-        values = {record.key: record.value for record in result.decode_records()}
-        head = msgspec.json.decode(values[HEAD_KEY.encode()], type=Head)
+        content = CopyFile(config).read_copy()
+        if content is None or (state := content[1]) is None:
+            return f"{config.id} has no intact copy of the metadata"
+        expected = expected or state
+        if state.entries != expected.entries:
+            return f"the metadata of {configs[0].id} and {config.id} differ"
+        head = msgspec.json.decode(state.entries[HEAD_KEY].value, type=Head)
         catalog = _read_blob(config, head.catalog)
         keys = msgspec.json.decode(catalog, type=Catalog).list_keys() if catalog else [head.catalog]
         for key in keys:

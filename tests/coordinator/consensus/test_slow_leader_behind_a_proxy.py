@@ -1,4 +1,4 @@
-"""See journal/bug-slow-leader-link.md."""
+"""A read needs only a majority of the replicas, so a slow etcd leader does not delay it."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,6 @@ import contextlib
 import pytest
 
 from mirabel.harness.faults.partitions import find_socket_inode
-from tests.support.known_issues import mark_known_issue
 from tests.support.replica_network import ReplicaNetwork
 from tests.support.replicas import (
     UnavailableError,
@@ -59,9 +58,7 @@ def can_read(replica):
     return False
 
 
-# Not strict, because a stall of the host can start an election.
 @pytest.mark.cluster
-@mark_known_issue("the measured round trip ends at the proxy", is_deterministic=False)
 def test_majority_serves_reads_beside_a_slow_leader_behind_a_proxy(tmp_path):
     with (
         create_replicas(tmp_path, election_timeout_ms=2000) as replicas,

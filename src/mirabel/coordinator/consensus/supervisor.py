@@ -1,0 +1,442 @@
+"""Keeps a replica in a working etcd cluster. README.md has the rules and the safety argument.
+
+An etcd member never starts on existing files. If a peer is healthy, the replica joins that peer's
+cluster with a new member. Otherwise the replicas seed a new cluster from their own copies.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Mapping
+
+import msgspec
+
+from mirabel.common.errors import InputError
+from mirabel.coordinator.consensus import seeding
+from mirabel.coordinator.consensus.acceptor import Acceptor
+from mirabel.coordinator.consensus.confirmed_store import VOTE_TIMEOUT_COUNT, ConfirmedStore
+from mirabel.coordinator.consensus.interfaces import Environment, ReplyT
+from mirabel.coordinator.consensus.messages import (
+    Cluster,
+    Confirm,
+    Cursor,
+    Install,
+    Join,
+    PeerError,
+    Poll,
+    Prepare,
+    Promise,
+    Reply,
+    Request,
+    Status,
+)
+from mirabel.coordinator.consensus.peer_urls import format_peer_url
+from mirabel.coordinator.consensus.state import DamagedLogError, Generation, create_seed
+from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
+
+logger = logging.getLogger(__name__)
+
+PROBE_INTERVAL_S = 0.5
+POLL_DELAY_RANGE_S = (0.03, 0.25)
+RESTART_DELAY_RANGE_S = (0.1, 2.0)  # after a member's exit, or a failed join or reseed
+# In request timeouts. A member that runs but does not work is replaced after the first, which
+# doubles up to the second while replacements do not help.
+STALL_TIMEOUT_COUNT_RANGE = (5, 30)
+ADDRESSES_PREFIX = "etcd-addresses/"  # by replica id: each address that it has had, in order
+JOINING_REASON = "waiting for the etcd member to join a quorum"
+
+
+class ReplacedError(InputError):
+    """A machine at another address has taken over this replica's id, so the process must exit."""
+
+
+class Supervisor:
+    def __init__(self, environment: Environment) -> None:
+        self._environment = environment
+        self.acceptor = Acceptor(environment)
+        self.store = ConfirmedStore(environment, self.acceptor)
+        self.waiting_reason: str | None = "starting"
+        self.is_loaded = asyncio.Event()
+        self.has_joined = asyncio.Event()
+        self._is_healthy = False
+        self._member: asyncio.Task[None] | None = None
+        self._member_tasks: set[asyncio.Task[None]] = set()  # including those that are stopping
+        self._peer_errors: dict[str, str] = {}
+        self._stall: tuple[str, float] | None = None  # the pending remedy, and since when
+        self._stall_timeout_count = STALL_TIMEOUT_COUNT_RANGE[0]
+        self._restart_delay_s = RESTART_DELAY_RANGE_S[0]
+        self._next_attempt_s = -math.inf
+        self._install_deadline_s = -math.inf  # until then a promise awaits its `Install`
+        self._join_deadline_s = -math.inf
+        self._join_lock = asyncio.Lock()
+
+    async def run(self) -> None:
+        """Run until cancelled, or raise `ReplacedError`."""
+        delay_s = POLL_DELAY_RANGE_S[0]
+        while True:
+            try:
+                if not self.is_loaded.is_set():
+                    await self.acceptor.load_copy()
+                    self.is_loaded.set()
+                if await self._probe_member():
+                    delay_s = POLL_DELAY_RANGE_S[0]
+                    await asyncio.sleep(PROBE_INTERVAL_S)
+                    continue
+                await self._repair_member()
+            except (PeerError, MetadataUnavailableError, OSError) as error:
+                self._set_waiting_reason(f"cannot join etcd: {str(error) or 'timed out'}")
+                self._delay_next_attempt()
+            await asyncio.sleep(delay_s)
+            delay_s = min(delay_s * 1.1, POLL_DELAY_RANGE_S[1])
+
+    async def close(self) -> None:
+        self._stop_member("stopping")
+        self.is_loaded.clear()
+        await asyncio.gather(*self._member_tasks, return_exceptions=True)
+        await self.store.close()
+        await self.acceptor.wait_until_idle()
+
+    async def handle_request(self, sender_id: str, request: Request) -> Reply:
+        """Raise `PeerError`, `MetadataUnavailableError` or `OSError` to refuse."""
+        if not self.is_loaded.is_set():
+            raise PeerError("it is reading its disk")
+        if self.acceptor.get_write_age_s() > VOTE_TIMEOUT_COUNT * self._environment.timeout_s:
+            raise PeerError("its disk hangs")  # so no reseed waits for it
+        match request:
+            case Poll():
+                return msgspec.structs.replace(
+                    self._get_status(),
+                    requester_position=self.store.peer_positions.get(sender_id),
+                    successor_address=self._find_successor(sender_id, request.etcd_address),
+                )
+            case Confirm():
+                async with asyncio.timeout(VOTE_TIMEOUT_COUNT * self._environment.timeout_s):
+                    return await self.acceptor.cast_vote(request.position)
+            case Prepare():
+                return await self._handle_prepare(request)
+            case Join():
+                return await self._handle_join(sender_id, request)
+            case Install():
+                if request.state.generation != self.acceptor.promise or self._member:
+                    raise PeerError("it has promised another generation")
+                await self._install_state(request)
+                return self._get_status()
+
+    @property
+    def _stall_timeout_s(self) -> float:
+        return self._stall_timeout_count * self._environment.timeout_s
+
+    def _get_status(self) -> Status:
+        acceptor = self.acceptor
+        return Status(
+            session=acceptor.session,
+            etcd_address=self._environment.etcd_address,
+            promise=acceptor.promise,
+            revision=acceptor.state.revision if acceptor.state else 0,
+            is_recovered=acceptor.is_recovered,
+            is_lost=acceptor.is_lost,
+            may_bootstrap=acceptor.stored.may_bootstrap,
+            has_history=acceptor.stored.has_history,
+            is_running=self._member is not None or _get_time_s() < self._install_deadline_s,
+            is_joining=_get_time_s() < self._join_deadline_s,
+            is_healthy=self._is_healthy,
+        )
+
+    async def _probe_member(self) -> bool:
+        """Return whether etcd and a majority work. An idle replica writes nothing for this."""
+        if (member := self._member) is None:
+            return False
+        try:
+            if self.store.has_write_succeeded:
+                await self._environment.log.check_quorum()
+            else:
+                await self.store.swap_entries({})
+            await self._register_address()
+        except MetadataUnavailableError as error:
+            self._is_healthy = False
+            if self.waiting_reason and member is self._member and "no majority" in str(error):
+                self._set_waiting_reason(str(error))
+            return False
+        if member is not self._member:
+            return False
+        self._is_healthy, self._stall = True, None
+        self._stall_timeout_count = STALL_TIMEOUT_COUNT_RANGE[0]
+        self._restart_delay_s = RESTART_DELAY_RANGE_S[0]
+        self._set_waiting_reason(None)
+        self.has_joined.set()
+        return True
+
+    async def _repair_member(self) -> None:
+        environment, member = self._environment, self._member
+        statuses = await self._poll_peers()
+        if not await self._check_own_disk(statuses) or member is not self._member:
+            return
+        own_status = self._get_status()
+        if healthy_ids := [key for key, status in statuses.items() if status.is_healthy]:
+            sponsor_id = max(healthy_ids, key=lambda _: environment.create_nonce())
+            may_recover = (
+                own_status.is_running and statuses[sponsor_id].promise <= own_status.promise
+            )
+            if self._is_remedy_due("join", may_recover):
+                await self._join_cluster(sponsor_id)
+            return
+        statuses[environment.own_id] = own_status
+        try:
+            seeding.check_seed_quorum(statuses.values(), environment.replica_count)
+            generation = max(status.promise for status in statuses.values())
+            running_count = sum(
+                status.is_running and status.promise == generation for status in statuses.values()
+            )
+            may_recover = running_count >= environment.majority
+            if may_recover and not own_status.is_running:
+                self._set_waiting_reason("waiting for the other replicas to form a quorum")
+            is_promised = _get_time_s() < self._install_deadline_s
+            if not is_promised and self._is_remedy_due("seed", may_recover):
+                await self._seed_cluster(statuses)
+        except seeding.CannotSeedError as error:
+            self._stall = None
+            if self._member is None:
+                self._set_waiting_reason(str(error) or self._describe_missing_replies())
+            if self.acceptor.state is None:
+                await self.acceptor.load_copy()  # a read error may have ended
+
+    def _is_remedy_due(self, remedy: str, may_recover: bool) -> bool:
+        """With `may_recover`, etcd first gets the stall timeout to recover by itself."""
+        now_s = _get_time_s()
+        if not may_recover:
+            return now_s >= self._next_attempt_s
+        if self._stall is None or self._stall[0] != remedy:
+            self._stall = (remedy, now_s)
+        if now_s < self._stall[1] + self._stall_timeout_s:
+            return False
+        self._extend_stall_timeout()
+        return True
+
+    def _extend_stall_timeout(self) -> None:
+        self._stall_timeout_count = min(2 * self._stall_timeout_count, STALL_TIMEOUT_COUNT_RANGE[1])
+
+    def _delay_next_attempt(self) -> None:
+        # The random part keeps two replicas from repeating a collision.
+        fraction = 0.5 + int(self._environment.create_nonce()[-2:], 16) / 512
+        self._next_attempt_s = _get_time_s() + fraction * self._restart_delay_s
+        self._restart_delay_s = min(2 * self._restart_delay_s, RESTART_DELAY_RANGE_S[1])
+
+    def _describe_missing_replies(self) -> str:
+        reason = "cannot prove that the disk is current"
+        if self.acceptor.state is None and self.acceptor.stored.may_bootstrap:
+            reason = "cannot start a new fleet"
+        elif self.acceptor.is_lost:
+            reason = "this disk is empty, old or damaged; cannot prove that a rebuild is safe"
+        elif self.acceptor.is_recovered:
+            reason = "cannot form a quorum"
+        errors = (f"{key} ({error})" for key, error in sorted(self._peer_errors.items()))
+        return f"{reason} without a reply from {'; '.join(errors) or 'every replica'}"
+
+    async def _check_own_disk(self, statuses: Mapping[str, Status]) -> bool:
+        """Believe what the peers know of this machine. Return whether it may take part."""
+        acceptor, state = self.acceptor, self.acceptor.state
+        for status in statuses.values():
+            if address := status.successor_address:
+                reason = (
+                    f"{self._environment.own_id} was replaced by the machine at {address}; keep "
+                    "this one stopped, or stop that one and give this one an empty data_dir and a "
+                    "new etcd_peer_url"
+                )
+                if state is not None:
+                    raise ReplacedError(reason)
+                self._set_waiting_reason(reason)
+                return False
+            voted = status.requester_position
+            is_old = voted and state and voted[:2] > state.position[:2]
+            if is_old and not (acceptor.has_installed or acceptor.is_lost):
+                logger.warning("copy_is_old", extra={"voted_revision": voted and voted.revision})
+                acceptor.is_recovered, acceptor.is_lost = False, True
+                await self._environment.storage.mark_incomplete()
+        return True
+
+    async def _join_cluster(self, sponsor_id: str) -> None:
+        environment, acceptor = self._environment, self.acceptor
+        self._stop_member(f"joining etcd through {sponsor_id}")
+        self._join_deadline_s = _get_time_s() + self._stall_timeout_s
+        # The reply may withdraw a promise, so no reseed may count that promise from now on.
+        session = acceptor.session = environment.create_nonce()
+        promise = acceptor.promise
+        peer_url = format_peer_url(environment.own_id, session[:8], environment.etcd_address)
+        reply = await environment.peers.send_request(
+            sponsor_id, Join(session, peer_url), Install, self._stall_timeout_s
+        )
+        if acceptor.promise == promise:
+            await self._install_state(reply)
+            logger.info("etcd_member_added", extra={"peer": sponsor_id})
+
+    async def _handle_join(self, sender_id: str, request: Join) -> Install:
+        statuses = await self._poll_peers()
+        other = statuses.get(sender_id)
+        is_other_machine = other and other.session != request.session
+        if other and is_other_machine and not self._find_successor(sender_id, other.etcd_address):
+            raise PeerError(f"{sender_id} already runs at its configured url; stop one of the two")
+        # A new member first contacts every other, and waits 10 s for one that hangs.
+        working_ids = {key for key, item in statuses.items() if item.is_healthy or item.is_joining}
+        removed_ids = set(self._environment.peer_ids) - working_ids | {sender_id}
+        if len(removed_ids) >= self._environment.majority:
+            removed_ids = {sender_id}
+        async with self._join_lock:
+            state, cursor = await self.store.export_state(sender_id)
+            urls = await self._environment.log.add_member(request.peer_url, removed_ids)
+            if self.acceptor.promise != state.generation:
+                raise PeerError("it has promised another generation")
+        return Install(request.session, state, cursor, Cluster(state.generation, urls, False))
+
+    async def _seed_cluster(self, statuses: Mapping[str, Status]) -> None:
+        environment = self._environment
+        own_id, replica_count = environment.own_id, environment.replica_count
+        number = 1 + max(status.promise.number for status in statuses.values())
+        generation = Generation(number, environment.create_nonce())
+        requests = {key: Prepare(status.session, generation) for key, status in statuses.items()}
+        # A replica that cannot save its own promise stops no peer.
+        promises = {own_id: await self._handle_prepare(requests.pop(own_id))}
+        try:
+            timeout_s = self._stall_timeout_s / 2
+            promises |= await self._call_peers(requests, Promise, timeout_s)
+            promises = await self._select_lasting_promises(promises)
+            seeding.check_seed_quorum([item.status for item in promises.values()], replica_count)
+            base = seeding.select_base([item.state for item in promises.values()], replica_count)
+        except seeding.CannotSeedError:
+            if self.acceptor.promise != generation:
+                return  # a later reseed has taken over
+            self._install_deadline_s = -math.inf
+            self._delay_next_attempt()
+            if any("no reply within" in error for error in self._peer_errors.values()):
+                self._extend_stall_timeout()
+            raise
+        urls = tuple(
+            format_peer_url(key, "0", item.status.etcd_address) for key, item in promises.items()
+        )
+        cluster = Cluster(generation, urls, True)
+        installs = {
+            key: Install(item.status.session, create_seed(generation, base), Cursor(), cluster)
+            for key, item in promises.items()
+        }
+        fields = {"generation": number, "revision": base.revision if base else 0}
+        logger.warning("etcd_seeding", extra=fields | {"members": sorted(promises)})
+        own_install = self.handle_request(own_id, installs.pop(own_id))
+        await asyncio.gather(own_install, self._call_peers(installs, Status, timeout_s))
+
+    async def _select_lasting_promises(self, promises: dict[str, Promise]) -> dict[str, Promise]:
+        """Return the promises that were all in force at one time, by asking each replica again."""
+        poll = Poll(self._environment.etcd_address)
+        requests = {key: poll for key in promises if key != self._environment.own_id}
+        statuses = await self._call_peers(requests, Status, self._stall_timeout_s / 2)
+        return {
+            key: item
+            for key, item in promises.items()
+            if key not in requests
+            or (key in statuses and statuses[key].session == item.status.session)
+        }
+
+    async def _handle_prepare(self, request: Prepare) -> Promise:
+        acceptor = self.acceptor
+        if request.session != acceptor.session:
+            raise PeerError("it has restarted")
+        if self._is_healthy:
+            raise PeerError("its etcd cluster is healthy")
+        acceptor.set_promise(request.generation)
+        self._stop_member("seeding a new etcd cluster")
+        self._install_deadline_s = _get_time_s() + self._stall_timeout_s
+        reply = Promise(self._get_status(), acceptor.state and acceptor.state.clone_state())
+        await acceptor.save_changes()
+        return reply
+
+    async def _install_state(self, message: Install) -> None:
+        acceptor = self.acceptor
+        if message.session != acceptor.session:
+            raise PeerError("it has restarted")
+        # This refuses a repeated request, which would discard the records applied since the first.
+        session = acceptor.session = self._environment.create_nonce()
+        promise = acceptor.promise
+        if acceptor.state is None and message.state.revision and not acceptor.stored.has_history:
+            await self._environment.storage.mark_incomplete()
+        if (acceptor.session, acceptor.promise) == (session, promise):
+            await acceptor.install_state(message.state, message.cursor)
+        if (acceptor.session, acceptor.promise) != (session, message.state.generation):
+            return
+        if self.is_loaded.is_set():
+            self._install_deadline_s, self.store.has_write_succeeded = -math.inf, False
+            self._join_deadline_s = _get_time_s() + self._stall_timeout_s
+            self._set_waiting_reason(JOINING_REASON)
+            self._member = asyncio.create_task(self._run_member(message.cluster, message.cursor))
+            self._member_tasks.add(self._member)
+            self._member.add_done_callback(self._member_tasks.discard)
+
+    async def _run_member(self, cluster: Cluster, cursor: Cursor) -> None:
+        reason = "the etcd member has stopped"
+        try:
+            async with contextlib.aclosing(
+                self._environment.log.run_member(cluster, cursor)
+            ) as log:
+                async for next_cursor, record in log:
+                    if self._member is not asyncio.current_task():
+                        return
+                    self.store.apply_record(cluster.generation, next_cursor, record)
+        except DamagedLogError as error:
+            logger.error("etcd_log_damaged", extra={"defect": str(error)})
+            reason = f"the etcd member is damaged: {error}"
+        except (MetadataUnavailableError, OSError) as error:
+            reason = f"cannot run etcd: {error}"
+        finally:
+            if self._member is asyncio.current_task():
+                self._member = None
+                self._stop_member(reason)
+                self._delay_next_attempt()
+
+    def _stop_member(self, reason: str) -> None:
+        if self._member is not None:
+            self._member.cancel()
+        self._member, self._is_healthy, self._stall = None, False, None
+        self._install_deadline_s = -math.inf
+        self._set_waiting_reason(reason)
+
+    async def _poll_peers(self) -> dict[str, Status]:
+        requests = dict.fromkeys(self._environment.peer_ids, Poll(self._environment.etcd_address))
+        self._peer_errors.clear()
+        return await self._call_peers(requests, Status, self._environment.timeout_s)
+
+    async def _call_peers(
+        self, requests: Mapping[str, Request], reply_type: type[ReplyT], timeout_s: float
+    ) -> dict[str, ReplyT]:
+        replies = {}
+
+        async def call_peer(peer_id: str) -> None:
+            try:
+                replies[peer_id] = await self._environment.peers.send_request(
+                    peer_id, requests[peer_id], reply_type, timeout_s
+                )
+            except PeerError as error:
+                self._peer_errors[peer_id] = str(error)
+
+        await asyncio.gather(*map(call_peer, requests))
+        return replies
+
+    async def _register_address(self) -> None:
+        """Record a move, so that the machine at the former address cannot return."""
+        key, address = ADDRESSES_PREFIX + self._environment.own_id, self._environment.etcd_address
+        entry = await self.store.read_key(key) or Entry(b"", 0)
+        if address not in (addresses := entry.value.decode().split()):
+            value = " ".join([*addresses, address]).encode()
+            await self.store.compare_and_swap(key, entry.revision, value)
+
+    def _find_successor(self, replica_id: str, address: str) -> str | None:
+        state = self.acceptor.state
+        entry = state.entries.get(ADDRESSES_PREFIX + replica_id) if state else None
+        addresses = entry.value.decode().split() if entry else []
+        return addresses[-1] if address in addresses[:-1] else None
+
+    def _set_waiting_reason(self, reason: str | None) -> None:
+        if reason != self.waiting_reason:
+            logger.info("etcd_waiting" if reason else "etcd_joined", extra={"reason": reason})
+        self.waiting_reason = reason
+
+
+def _get_time_s() -> float:
+    return asyncio.get_running_loop().time()

@@ -1,0 +1,41 @@
+"""The store's protocol in the seeded simulation. The benchmark `simulate_store` runs more."""
+
+import pytest
+
+from tests.support.store_simulation.planted_bugs import PLANTED_BUGS, plant_bug
+from tests.support.store_simulation.schedules import SCHEDULES
+from tests.support.store_simulation.world import run_seed
+
+# By planted bug: the seed and the number of replicas that expose it, if (0, 3) does not.
+EXPOSING_CASES = SCHEDULES | {
+    "vote before recovery": (45, 5),
+    "vote without comparing digests": (23, 3),
+    "every disk counts as current": (2, 3),
+    "record checksum unchecked": (7, 3),
+    "promise before the save": (4, 5),
+    "seed by any majority": (0, 5),
+    "seed from the shortest copy": (0, 5),
+    "seed from an earlier generation": (1, 5),
+    "seed ignores a fork": (23, 5),
+}
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("seed", range(8))
+def test_random_faults_lose_no_confirmed_write_and_writes_resume(seed, replica_count):
+    world = run_seed(seed, replica_count)
+    assert world.violations == []
+    assert world.counts["writes"] > 5
+
+
+def test_a_seed_repeats_exactly():
+    assert run_seed(2, 3).confirmed == run_seed(2, 3).confirmed
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_planted_bug_is_found(name):
+    """After a change of the protocol, `simulate_store --planted-bugs` finds new seeds."""
+    case = EXPOSING_CASES.get(name, (0, 3))
+    assert run_seed(*case).violations == []
+    with plant_bug(name):
+        assert run_seed(*case).violations

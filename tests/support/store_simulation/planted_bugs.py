@@ -1,0 +1,63 @@
+"""Changes to the source, each of which removes one rule. The simulation must find them."""
+
+import contextlib
+import inspect
+import textwrap
+
+from mirabel.coordinator.consensus import seeding, state
+from mirabel.coordinator.consensus.acceptor import Acceptor
+from mirabel.coordinator.consensus.confirmed_store import ConfirmedStore
+from mirabel.coordinator.consensus.supervisor import Supervisor
+
+# By name: edits, each a function, a part of its source and the replacement for that part.
+PLANTED_BUGS = {
+    "vote before the save": [(Acceptor.cast_vote, "await self.save_changes()", "pass")],
+    "vote before recovery": [(Acceptor.cast_vote, "not self.is_recovered", "False")],
+    "promise does not fence": [
+        (Acceptor.get_state, " or self.state.generation != self.promise", ""),
+        (Supervisor._handle_prepare, "self._stop_member(", "str("),
+        (Supervisor.handle_request, " or self._member", ""),
+    ],
+    "vote without comparing digests": [
+        (Acceptor.wait_for_position, "not state.contains_position(position)", "False")
+    ],
+    "every disk counts as current": [(Acceptor.load_copy, "stored.is_current and ", "")],
+    "record checksum unchecked": [(state.decode_record, "raise DamagedLogError(", "str(")],
+    "confirmation by a minority": [
+        (ConfirmedStore._confirm_position, ".majority", ".majority - 1")
+    ],
+    "read ignores newer voters": [
+        (ConfirmedStore._collect_vote, "await self._acceptor.wait_for_position(", "str(")
+    ],
+    "read of an unconfirmed value": [
+        (ConfirmedStore._read_state, "newer_result != result", "False")
+    ],
+    "join without a confirmation": [
+        (ConfirmedStore.export_state, "await self._confirm_position(", "dict(position=")
+    ],
+    "promise before the save": [(Supervisor._handle_prepare, "await acceptor.save_changes()", "")],
+    "promises checked only once": [
+        (Supervisor._seed_cluster, "await self._select_lasting_promises(", "(")
+    ],
+    "seed by any majority": [(seeding.check_seed_quorum, "status.is_recovered", "True")],
+    "seed from the shortest copy": [
+        (seeding.select_base, "max(copies, key=lambda", "min(copies, key=lambda")
+    ],
+    "seed from an earlier generation": [
+        (seeding.select_base, "generation = max(", "generation = min(")
+    ],
+    "seed ignores a fork": [(seeding.select_base, "if not has_fork", "if True")],
+    "revisions start again": [(state.create_seed, "base.revision", "0")],
+}
+
+
+@contextlib.contextmanager
+def plant_bug(name):
+    with contextlib.ExitStack() as stack:
+        for function, old, new in PLANTED_BUGS[name]:
+            source, definitions = textwrap.dedent(inspect.getsource(function)), {}
+            assert source.count(old) == 1, f"{function.__name__} has changed"
+            exec(source.replace(old, new), function.__globals__, definitions)
+            stack.callback(setattr, function, "__code__", function.__code__)
+            function.__code__ = definitions[function.__name__].__code__
+        yield
