@@ -9,7 +9,7 @@ import torch
 from torch.nn import functional
 
 from mirabel.common.errors import InputError
-from mirabel.learning.runtime import onnx_operators
+from mirabel.learning.runtime.allowlist import registry
 from tests.support.commands import invoke_command
 from tests.support.row_modules import create_backbone, serve_function
 
@@ -190,7 +190,7 @@ def create_absolute_backbone(spec):
 
 def test_fit_refuses_a_graph_that_differs_from_the_module_on_the_dataset(tmp_path, monkeypatch):
     # This wrong translation is right on the probe, which has no negative value.
-    monkeypatch.setitem(onnx_operators.TRANSLATIONS, "abs", lambda call, value: value)
+    monkeypatch.setitem(registry.TRANSLATIONS, "abs", lambda call, value: value)
     labels = np.arange(40) % 2
     np.savez(tmp_path / "data.npz", inputs=-200 * np.eye(2)[labels], labels_bump=labels)
     options = ("--dataset", tmp_path / "data.npz", "--training-steps", 99, "-o", tmp_path / "model")

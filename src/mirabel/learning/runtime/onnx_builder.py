@@ -3,7 +3,7 @@
 A value that depends on the input has the row axis as its outermost one. If its shape for one row is
 `[a, b, c]`, the graph holds it as `[rows * a, b, c]`, where `a` is usually 1. An operator that
 would combine, move or broadcast the first axis gets it as `[rows, a, b, c]`. So no node acts along
-the row axis, whatever the module does with its first axis.
+the row axis, whatever the module does with its first axis. See journal/certified-graphs.md.
 """
 
 from collections import Counter

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import torch
 
+from mirabel.learning.runtime.allowlist.registry import require
 from mirabel.learning.runtime.onnx_builder import Shape, UnsupportedModuleError
-from mirabel.learning.runtime.onnx_operators import require
 from mirabel.learning.runtime.torch_export import (
     capture_module,
     decompose_program,

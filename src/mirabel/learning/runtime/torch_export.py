@@ -18,7 +18,7 @@ import onnx
 import torch
 from torch.export.graph_signature import InputKind, OutputKind
 
-from mirabel.learning.runtime import onnx_layers  # noqa: F401 (it adds to the allowlist)
+from mirabel.learning.runtime.allowlist.registry import EXACT_OVERLOADS, TRANSLATIONS, Call, require
 from mirabel.learning.runtime.onnx_builder import (
     BOOLEAN,
     FLOAT,
@@ -28,7 +28,6 @@ from mirabel.learning.runtime.onnx_builder import (
     UnsupportedModuleError,
     Value,
 )
-from mirabel.learning.runtime.onnx_operators import EXACT_OVERLOADS, TRANSLATIONS, Call, require
 from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
 
 _DTYPES = {torch.float32: FLOAT, torch.int64: INTEGER, torch.bool: BOOLEAN}

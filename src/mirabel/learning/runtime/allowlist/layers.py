@@ -1,4 +1,4 @@
-"""The allowlist's layers: products, convolutions, pools and normalisations."""
+"""Products, convolutions, pools and normalisations."""
 
 import functools
 import math
@@ -8,16 +8,11 @@ from typing import Any
 
 import numpy as np
 
+from mirabel.learning.runtime.allowlist.elementwise import select_where
+from mirabel.learning.runtime.allowlist.reductions import apply_softmax, reduce_axes
+from mirabel.learning.runtime.allowlist.registry import Call, allow, require
+from mirabel.learning.runtime.allowlist.shapes import permute
 from mirabel.learning.runtime.onnx_builder import BOOLEAN, CONSTANT_PREFIX, FLOAT, Operand, Value
-from mirabel.learning.runtime.onnx_operators import (
-    Call,
-    allow,
-    apply_softmax,
-    permute,
-    reduce_axes,
-    require,
-    select_where,
-)
 
 
 def _add_layer(
