@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from mirabel.learning.exchange.variants import ModelPointer, VariantPointer
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.signatures import (
-    ALL_TASKS_CAMERA,
     SAMPLE_VALUE_COUNT,
     SignatureMemory,
     list_sample_indices,

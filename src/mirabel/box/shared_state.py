@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.box.cameras import CameraTable
 from mirabel.box.frame_samples import FrameSamples
 from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
 from mirabel.box.storage.label_log import LogPosition
@@ -38,7 +39,7 @@ LABEL_ID_WARNING_S = 86_400
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
-_VERSION_FORMAT = struct.Struct("qqQ")  # version, variant and a mask of tasks; two paths follow
+_VERSION_FORMAT = struct.Struct("qq16s")  # version, variant and a mask of cameras; two paths follow
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
 _LABEL_FORMAT = struct.Struct("=qq?qb")  # the fields of `Examples` that follow the inputs
 _SWAP_FORMAT = struct.Struct("dqq")
@@ -53,7 +54,7 @@ class Announcement(NamedTuple):
     variant: int = 0
     # The stable model of the same version, and the cameras that it answers in place of a variant.
     stable_path: Path | None = None
-    stable_task_indices: tuple[int, ...] = ()
+    stable_cameras: tuple[int, ...] = ()
 
 
 class Swap(NamedTuple):
@@ -176,7 +177,7 @@ class SharedState:
         # Readable in the server after `wake_server`.
         self.announcement_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._announcement = _Record(
-            _VERSION_FORMAT.pack(0, 0, 0) + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
+            _VERSION_FORMAT.pack(0, 0, b"") + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
         )
 
         # The supervisor writes these.
@@ -218,7 +219,8 @@ class SharedState:
         self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
         self._label_log_end = _Record(_POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
         self._examples = _ExampleRing(model)
-        self.frame_samples = FrameSamples(model)
+        self.cameras = CameraTable(model)
+        self.frame_samples = FrameSamples(self.cameras)
 
     # Called in the supervisor, the agent or the trainer.
 
@@ -228,13 +230,13 @@ class SharedState:
         path: Path,
         variant: int = 0,
         stable_path: Path | None = None,
-        stable_task_indices: tuple[int, ...] = (),
+        stable_cameras: tuple[int, ...] = (),
     ) -> None:
         """Have the server swap to `path`, which must be verified and durable already.
 
         The server ignores a version that is below the one that it serves.
         """
-        mask = sum(1 << task for task in stable_task_indices)
+        mask = sum(1 << camera for camera in stable_cameras).to_bytes(16, "little")
         paths = os.fsencode(path) + b"\0" + os.fsencode(stable_path or "")
         self._announcement.write(_VERSION_FORMAT.pack(version, variant, mask) + paths)
         self.wake_server()
@@ -264,11 +266,12 @@ class SharedState:
 
     def get_announcement(self) -> Announcement | None:
         content = self._announcement.read()
-        version, variant, mask = _VERSION_FORMAT.unpack_from(content)
+        version, variant, mask_bytes = _VERSION_FORMAT.unpack_from(content)
+        mask = int.from_bytes(mask_bytes, "little")
         path, stable_path = os.fsdecode(content[_VERSION_FORMAT.size :]).split("\0")
-        tasks = tuple(task for task in range(mask.bit_length()) if mask >> task & 1)
+        cameras = tuple(camera for camera in range(mask.bit_length()) if mask >> camera & 1)
         announcement = Announcement(
-            version, Path(path), variant, Path(stable_path) if tasks else None, tasks
+            version, Path(path), variant, Path(stable_path) if cameras else None, cameras
         )
         return announcement if version else None
 

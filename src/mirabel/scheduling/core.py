@@ -33,8 +33,6 @@ _PROBE_INTERVAL_S = 0.1
 # the second, so that batches stay large and other routes find room.
 _SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
 _OVERLOAD_UTILIZATION = 0.9
-# Above this, a second model's overhead takes too much of the time that is left for training.
-_TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
 _BUSY_UTILIZATION = 0.5
 # A batch that waits leaves this fraction of the deadline free for a burst of arrivals.
@@ -73,7 +71,7 @@ class ServingCore(Generic[R]):
         self.is_saturated = False  # the caller sets this while input waits for its loop
         self.has_backlog: Callable[[], bool] = lambda: False  # of input that will delay batches
         self.is_replaying = False  # the caller sets this while batches need little CPU time
-        self.stable_task_indices: tuple[int, ...] = ()  # the routes that a second model answers
+        self.stable_cameras: tuple[int, ...] = ()  # those that a second model answers
         self.is_lazy = False
         # Admitted, and too late even for an idle device at full speed. The caller removes them.
         self.expired: list[R] = []
@@ -115,10 +113,12 @@ class ServingCore(Generic[R]):
         deadline_s: float,
         now_s: float,
         decode_s: float = 0.0,
+        camera: int | None = None,
     ) -> Refusal | None:
         """Add `request` to the plan, or return why not. Its tasks share one backbone pass.
 
         `decode_s` is the CPU time by which its decoding and its outputs will lengthen its batch.
+        `camera` selects its model, and defaults to its route.
         """
         host, latency, arrivals, plan = self.host, self.latency, self._arrivals, self._plan
         if now_s - self._read_at_s > host.stall_min_s:
@@ -143,7 +143,15 @@ class ServingCore(Generic[R]):
         start_s = max(self._free_at_s, time_s)
         if is_queued and not self.is_replaying and self.has_backlog():
             start_s += _INPUT_SLICE_S * len(plan.batches)
-        batch, finish_s = plan.find_batch(row_count, start_s + work_s)
+        route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
+        camera = route if camera is None else camera
+        second_pass_s = 0.0
+        if (stable := self.stable_cameras) and plan.batches:
+            last = plan.batches[-1]
+            if last.entries and not last.second_pass_s:
+                is_other_model = (camera in stable) != (last.entries[0].camera in stable)
+                second_pass_s = is_other_model * latency.overhead_s
+        batch, finish_s = plan.find_batch(row_count, start_s + work_s, second_pass_s)
         if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
 
@@ -153,7 +161,6 @@ class ServingCore(Generic[R]):
         elif is_queued:
             fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
             slack_s = fraction * (finish_s - arrival_s - work_s)
-        route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
         if finish_s + slack_s > due_s and arrivals.is_heavy(route):
             if is_queued:
                 self._overloading_tasks.add(task_indices)
@@ -161,7 +168,10 @@ class ServingCore(Generic[R]):
 
         if not plan.batches:
             self._planned_at_s = time_s
-        entry = Entry(request, route, row_count, decode_s, deadline_s, margin_factor)
+        if second_pass_s and batch.entries:
+            batch.second_pass_s = second_pass_s
+            batch.decode_s += second_pass_s
+        entry = Entry(request, camera, row_count, decode_s, deadline_s, margin_factor)
         plan.add_entry(entry, batch, due_s)
         arrivals.record_admission(route, row_count, work_s)
         return None
@@ -288,9 +298,8 @@ class ServingCore(Generic[R]):
         # With batches in line, the time for input between two of them is part of the service time.
         is_in_line = len(plan.batches) > 1 and not self.is_replaying
         self._started_at_s = self._free_at_s if is_in_line else start_s
-        if self.stable_task_indices and plan.batches:
-            is_affordable = self.utilization <= _TWO_MODEL_UTILIZATION_MAX
-            plan.separate_routes(self.stable_task_indices, is_affordable, start_s)
+        if self.stable_cameras and plan.batches:
+            plan.separate_cameras(self.stable_cameras, start_s)
         self._running = batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
         self._needs_probe, self._stalled_s = False, 0.0
         if batch.is_reservation:  # it cannot be replayed

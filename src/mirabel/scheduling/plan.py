@@ -18,7 +18,7 @@ _MARGIN_FRACTIONS = (1.0, 0.5, 0.1)
 
 class Entry(msgspec.Struct, Generic[R], gc=False):
     request: R
-    route: int
+    camera: int
     row_count: int
     decode_s: float
     deadline_s: float
@@ -33,7 +33,8 @@ class Batch(msgspec.Struct, Generic[R], gc=False):
     is_closed: bool = False  # no request joins it
     start_s: float = math.inf  # once it has started; in the past, if the device is replayed
     is_stable: bool = False  # all of its requests are for the second model
-    is_mixed: bool = False  # only some are, and there is no time to run them apart
+    second_pass_s: float = 0.0  # the part of `decode_s` that is reserved to run two models
+    is_mixed: bool = False  # only some are, and after a delay there is no time to run them apart
     is_reservation: bool = False  # the caller uses the device for up to `decode_s`
 
 
@@ -44,12 +45,18 @@ class Plan(Generic[R]):
         self._latency = latency
         self._full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
 
-    def find_batch(self, row_count: int, finish_s: float) -> tuple[Batch[R], float]:
-        """Return the last batch or else a new one, and `finish_s` delayed by the plan up to it."""
+    def find_batch(
+        self, row_count: int, finish_s: float, joining_s: float = 0.0
+    ) -> tuple[Batch[R], float]:
+        """Return the last batch or else a new one, and `finish_s` delayed by the plan up to it.
+
+        `joining_s` is the further time that the rows would take in the last batch.
+        """
         for batch in self.batches:
             finish_s += self._latency.predict_duration(batch.row_count, batch.decode_s)
-        if self.batches and finish_s <= batch.due_s and self.compute_room(batch, row_count) > 0:
-            return batch, finish_s
+        joined_s = finish_s + joining_s
+        if self.batches and joined_s <= batch.due_s and self.compute_room(batch, row_count) > 0:
+            return batch, joined_s
         return Batch([]), finish_s + self._latency.overhead_s
 
     def add_entry(self, entry: Entry[R], batch: Batch[R], due_s: float) -> None:
@@ -75,16 +82,18 @@ class Plan(Generic[R]):
             slack_s = min(slack_s, batch.due_s - start_s)
         return slack_s
 
-    def separate_routes(self, routes: tuple[int, ...], may_divide: bool, start_s: float) -> None:
-        """Run the first batch's requests for a second model's `routes` first, if time allows."""
+    def separate_cameras(self, cameras: tuple[int, ...], start_s: float) -> None:
+        """Run the first batch's requests of a second model's `cameras` first."""
         first, *later = self.batches
-        count = sum([entry.route in routes for entry in first.entries])
+        count = sum([entry.camera in cameras for entry in first.entries])
         first.is_stable = count == len(first.entries)
         first.is_mixed = 0 < count < len(first.entries)
-        if may_divide and first.is_mixed and self.compute_slack(start_s) > self._latency.overhead_s:
+        if first.is_mixed and (
+            first.second_pass_s or self.compute_slack(start_s) > self._latency.overhead_s
+        ):
             stable, others = Batch[R]([], is_stable=True), Batch[R]([], is_closed=True)
             for entry in first.entries:
-                self.add_entry(entry, stable if entry.route in routes else others, first.due_s)
+                self.add_entry(entry, stable if entry.camera in cameras else others, first.due_s)
             self.batches[:] = stable, others, *later
 
     def repair(self, compute_margin: Callable[[float], float], start_s: float) -> list[R]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 
 import numpy as np
 import pytest
@@ -111,11 +112,12 @@ async def test_an_alarm_and_a_switch_are_logged_and_reported_with_no_trainer(
 
 
 async def test_the_stable_model_of_each_version_is_announced_for_a_clean_camera(box, fleet):
-    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    box.state.cameras.record_request("", (2,), time.monotonic())
+    box.state.cameras.add_frame(2, bytes(48), time.monotonic())
     for version, assigned_variant in ((2, 1), (3, None)):
         fleet.commit_version({0: 0, 1: version - 2}, assigned_variant=assigned_variant)
         await box.wait_for_version(version, variant=1)
-        await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (1, 2))
+        await wait_until_async(lambda: box.state.get_announcement().stable_cameras == (1, 2))
         stable_path = box.state.get_announcement().stable_path
         assert stable_path.read_bytes() == fleet.get_model_bytes(version, 0)
 
@@ -142,7 +144,8 @@ async def test_canary_with_a_new_task_is_binding_and_its_promotion_costs_no_down
     fleet.add_version(fleet.pointers[0].digest, variants=(canary,), assigned_variant=1)
     await box.wait_for_version(2, variant=1)
     raise_alarm(box)
-    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    box.state.cameras.record_request("", (2,), time.monotonic())
+    box.state.cameras.add_frame(2, bytes(48), time.monotonic())
     fleet.set_remaining_s(1.0)
     await box.wait_for_result(2, "canary")
     await box.wait_for_version(2, variant=1)
@@ -174,9 +177,10 @@ async def test_file_that_drops_a_task_is_never_announced(box, fleet, caplog):
 
 async def serve_variant_beside_stable_model(box, fleet):
     """Return a list that collects the later announcements."""
-    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    box.state.cameras.record_request("", (2,), time.monotonic())
+    box.state.cameras.add_frame(2, bytes(48), time.monotonic())
     fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
-    await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (1, 2))
+    await wait_until_async(lambda: box.state.get_announcement().stable_cameras == (1, 2))
     announcements = []
     box.state.wake_server = lambda: announcements.append(box.state.get_announcement())
     return announcements
@@ -191,7 +195,7 @@ async def test_variant_is_not_announced_before_the_stable_model_for_its_clean_ca
     await wait_until_async(lambda: "model_install_failed" in caplog.messages)
     fleet.files.update(withheld)
     await box.wait_for_version(3, variant=1)
-    assert [(item.version, item.stable_task_indices) for item in announcements] == [(3, (1, 2))]
+    assert [(item.version, item.stable_cameras) for item in announcements] == [(3, (1, 2))]
 
 
 async def test_reboot_without_coordinators_keeps_the_clean_camera_on_the_stable_model(box, fleet):
@@ -210,7 +214,7 @@ async def test_canary_is_never_announced_with_the_stable_model(box, fleet):
     variants = (*fleet.pointers[-1].variants, VariantPointer(2, 3, digest, canary=True))
     pointer = fleet.add_version(fleet.pointers[-1].digest, variants=variants)
     await box.wait_for_version(3, variant=1)
-    await wait_until_async(lambda: box.state.get_announcement().stable_task_indices)
+    await wait_until_async(lambda: box.state.get_announcement().stable_cameras)
     announcements = []
     box.state.wake_server = lambda: announcements.append(box.state.get_announcement())
     fleet.pointers[-1] = replace(pointer, assigned_variant=2)
@@ -231,9 +235,10 @@ async def test_camera_that_first_appears_in_an_outage_gets_the_stable_model(box,
     fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
     await box.wait_for_version(2, variant=1)
     fleet.set_mode("unavailable")
-    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    box.state.cameras.record_request("", (2,), time.monotonic())
+    box.state.cameras.add_frame(2, bytes(48), time.monotonic())
     await box.wait_for_requests("/v1/reports", 12)
-    assert box.state.get_announcement().stable_task_indices == (1, 2)
+    assert box.state.get_announcement().stable_cameras == (1, 2)
 
 
 async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_other_boxes(box, fleet):
@@ -241,9 +246,9 @@ async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_othe
     variants = (replace(fleet.pointers[-1].variants[0], task_indices=(0, 2)),)
     fleet.add_version(fleet.pointers[-1].digest, variants=variants)
     await box.wait_for_version(3, variant=1)
-    expected = box.state.get_announcement().stable_task_indices
+    expected = box.state.get_announcement().stable_cameras
     assert expected == (1, 2)
     await box.boot(version_floor_file=box.config.version_floor_file)
     fleet.add_version(fleet.pointers[-1].digest, variants=variants)
     await box.wait_for_version(4, variant=1)
-    assert box.state.get_announcement().stable_task_indices == expected
+    assert box.state.get_announcement().stable_cameras == expected

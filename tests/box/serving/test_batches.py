@@ -24,7 +24,7 @@ def test_only_a_small_batch_of_labels_skips_the_softmax(
     loaded = LoadedModel(1, 0, model, prepared, Mock(read_model=lambda: None))
     images = create_images(8)
     requests = [
-        Inference((0, 1), 8, 0.0, 1.0, images.tobytes(), False, None, None, needs_probabilities)
+        Inference((0, 1), 8, 0.0, 1.0, images.tobytes(), False, None, None, needs_probabilities, 0)
         for needs_probabilities in (first_needs_probabilities, False)
     ]
     result = compute_batch(loaded, requests)

@@ -17,14 +17,14 @@ def create_engine(is_metered=False):
     device, shared_state = Mock(is_metered=is_metered), MagicMock()
     device.get_completion_time.return_value = float("inf")
     engine = InferenceEngine(device, shared_state, 0.15)
-    engine.responder, engine.next_loaded = Mock(), Mock(stable_task_indices=())
+    engine.responder, engine.next_loaded = Mock(), Mock(stable_cameras=())
     engine.start_serving(ServingCore(ServingSettings(), 0.15, LatencyModel(0.001, 0.002)))
     return engine, device, shared_state
 
 
 def run_request(engine, device, reply_delay_s=0.0, error=None):
     now_s = time.monotonic()
-    request = Inference((0,), 1, now_s, now_s + 0.15, b"", False, None, error, True)
+    request = Inference((0,), 1, now_s, now_s + 0.15, b"", False, None, error, True, 0)
     assert engine.submit(request, now_s) is None
     device.take_completion.return_value = Completion(Mock(), 0.003, now_s - reply_delay_s, 0.0)
     engine.run_batches(now_s, float("inf"))
@@ -40,7 +40,7 @@ def test_pause_during_the_replies_of_a_native_batch_does_not_slow_the_estimate()
 def test_zeros_of_an_invalid_image_are_not_sampled_as_a_frame(error, sample_count):
     engine, device, shared_state = create_engine()
     run_request(engine, device, error=error)
-    assert shared_state.frame_samples.add_frame.call_count == sample_count
+    assert shared_state.cameras.add_frame.call_count == sample_count
 
 
 @pytest.mark.parametrize("has_drift", [0, 1])
@@ -55,7 +55,7 @@ def test_core_follows_the_drift_flag_of_the_agent(has_drift):
 def test_decoding_overlaps_the_work_of_a_metered_device(is_metered, refusal, monkeypatch):
     monkeypatch.setattr("mirabel.box.serving.engine.get_cpu_slowdown", lambda: 1.0)
     engine, _, _ = create_engine(is_metered)
-    request = Inference((0,), 50, 0.0, 0.15, b"", False, Mock(decode_s=0.1), None, True)
+    request = Inference((0,), 50, 0.0, 0.15, b"", False, Mock(decode_s=0.1), None, True, 0)
     assert engine.submit(request, 0.0) == refusal
 
 
@@ -69,7 +69,9 @@ def test_request_is_stale_sooner_while_bodies_wait_for_their_parsing(job_count, 
 def test_replayed_batch_is_answered_outside_the_handler_and_before_any_sleep_or_swap():
     engine, device, _ = create_engine(is_metered=True)
     engine.plan_wait(True, 0, 0.0, 0.0)
-    assert engine.submit(Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True), 0.01) is None
+    assert (
+        engine.submit(Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True, 0), 0.01) is None
+    )
     device.take_completion.return_value = Completion(Mock(), 0.003, 0.003, 0.0)
     assert engine.check_arrival((0,), 0.005, 0.01) is None
     assert device.start_batch.call_args.args[-1] == 0.0
@@ -89,7 +91,7 @@ def test_engine_does_not_sleep_before_it_has_answered_an_expired_request():
 def test_native_device_returns_to_the_input_between_two_batches():
     engine, device, _ = create_engine()
     now_s = time.monotonic()
-    engine.submit(Inference((0,), 40, now_s, now_s + 60, b"", False, None, None, True), now_s)
+    engine.submit(Inference((0,), 40, now_s, now_s + 60, b"", False, None, None, True, 0), now_s)
     run_request(engine, device)
     assert engine.pending_count == 1
 
@@ -103,7 +105,7 @@ def test_only_a_device_that_needs_little_cpu_time_is_replayed(kind, cpu_s, can_r
     monkeypatch.setattr(time, "thread_time", Mock(side_effect=[0.0, cpu_s]))
     device = Device(DeviceSettings(kind), None, lambda: 1.0, Mock())
     device.start_batch(
-        Mock(), [Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True)], 0.009, 0.0
+        Mock(), [Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True, 0)], 0.009, 0.0
     )
     assert device.can_replay == can_replay
 
@@ -112,7 +114,7 @@ def test_change_of_runtime_waits_for_a_running_probe(monkeypatch):
     monkeypatch.setattr("mirabel.box.serving.engine.create_probe", Mock())
     engine, device, _ = create_engine()
     device.take_completion.return_value = None
-    request = Inference((0,), 1, 1.0, 1.001, b"", False, None, None, True)
+    request = Inference((0,), 1, 1.0, 1.001, b"", False, None, None, True, 0)
     assert engine.submit(request, 1.0) == "deadline"
     engine.run_batches(1.0, float("inf"))
     assert device.start_batch.called
@@ -127,7 +129,7 @@ def test_change_of_runtime_waits_for_a_running_probe(monkeypatch):
 def test_reservation_that_has_been_displaced_stops_admission_until_it_starts():
     engine, _, _ = create_engine()
     engine.post_reservation(reservation := Reservation(0.01, requested_at_s=0.0))
-    request = Inference((0,), 1, 1.0, 1.15, b"", False, None, None, True)
+    request = Inference((0,), 1, 1.0, 1.15, b"", False, None, None, True, 0)
     assert engine.submit(request, 1.0) == "no_model"
     engine.run_batches(1.0, float("inf"))
     assert reservation.started.is_set() and not engine.can_swap_model()
@@ -137,7 +139,7 @@ def test_reservation_that_has_been_displaced_stops_admission_until_it_starts():
 @pytest.mark.parametrize(("next_version", "can_swap"), [(1, True), (2, False)])
 def test_pinned_request_delays_only_a_change_of_version(next_version, can_swap):
     engine, _, _ = create_engine()
-    assert engine.submit(Inference((0,), 1, 1.0, 1.15, b"", True, None, None, True), 1.0) is None
+    assert engine.submit(Inference((0,), 1, 1.0, 1.15, b"", True, None, None, True, 0), 1.0) is None
     loaded, engine.loaded.version = engine.loaded, 1
     engine.next_loaded = Mock(version=next_version, model=loaded.model, prepared=loaded.prepared)
     assert engine.can_swap_model() == can_swap

@@ -193,7 +193,7 @@ def test_a_clean_camera_gets_the_stable_model_beside_a_variant(tmp_path):
                 probabilities = server.predict_probabilities(weights_seed, IMAGE, task)[0]
                 assert reply["outputs"][1]["data"] == pytest.approx(probabilities, abs=1e-5)
         assert [swap.variant for swap in server.shared_state.list_swaps()[1:]] == [0, 1]
-        assert {camera for camera, _ in server.shared_state.frame_samples.take_samples()} == {0, 1}
+        assert {item.camera for item in server.shared_state.cameras.list_cameras()} == {0, 1}
 
 
 @pytest.mark.cluster

@@ -141,7 +141,7 @@ def test_stable_model_never_answers_beside_a_model_with_other_tasks(tmp_path):
     path, stable_path = store_model(tmp_path, larger, 1, 1), store_model(tmp_path, model, 1)
     state.announce_model(1, path, 1, stable_path, (2,))
     loaded = finish_load(ModelLoader(model, state))
-    assert (loaded.model, loaded.stable, loaded.stable_task_indices) == (larger, None, ())
+    assert (loaded.model, loaded.stable, loaded.stable_cameras) == (larger, None, ())
 
 
 def test_failed_load_is_retried_with_a_backoff_and_leaks_no_descriptor(

@@ -152,7 +152,7 @@ def test_template_matches_only_what_the_parser_reads_alike(request_id):
         if match := template.match_body(edited + rows):
             request = run_steps(parse_request(memoryview(edited)))
             layout, inputs = decode_rows(decoder, edited, rows)
-            assert match == (layout, request.id or "", request.timeout_s, inputs, None)
+            assert match == (layout, request.id or "", request.timeout_s, "", inputs, None)
 
 
 @pytest.mark.parametrize(
@@ -162,10 +162,12 @@ def test_ambiguous_id_or_long_json_gives_no_template(request_id):
     assert create_template(create_decoder(), request_id)[0] is None
 
 
-def test_template_refuses_rows_that_are_not_finite():
+def test_template_leaves_rows_that_are_not_finite_to_the_parser():
     template, text, _ = create_template(create_decoder("FP32"), b'"a"', "FP32")
+    rows = np.full(4, np.nan, np.float32).tobytes()
+    assert template.match_body(text + rows) is None
     with pytest.raises(HttpError, match="not a finite FP32"):
-        template.match_body(text + np.full(4, np.nan, np.float32).tobytes())
+        decode_rows(template.decoder, text, rows)
 
 
 @pytest.mark.parametrize("datatype", ["UINT8", "FP32"])

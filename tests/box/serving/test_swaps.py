@@ -18,11 +18,11 @@ def run_metered_server(directory):
     return run_server_process(directory, device="metered", deadline_ms=20_000)
 
 
-def announce_variant(server, stable_task_indices):
+def announce_variant(server, stable_cameras):
     path = server.directory / "variant.safetensors"
     path.write_bytes(server.model.serialize(server.model.initialize_weights(7)))
     stable_path = server.directory / "1.safetensors"
-    server.shared_state.announce_model(1, path, 1, stable_path, stable_task_indices)
+    server.shared_state.announce_model(1, path, 1, stable_path, stable_cameras)
 
 
 def read_versions_around_swap(server):
@@ -36,10 +36,7 @@ def read_versions_around_swap(server):
     return [client.read_reply().document["model_version"] for _ in range(2)]
 
 
-def test_versions_do_not_fall_when_the_stable_model_answers_a_later_request_first(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setattr("mirabel.scheduling.core._TWO_MODEL_UTILIZATION_MAX", float("inf"))
+def test_versions_do_not_fall_when_the_stable_model_answers_a_later_request_first(tmp_path):
     with run_metered_server(tmp_path) as server:
         announce_variant(server, (1,))
         wait_until(lambda: server.shared_state.list_swaps()[-1].variant == 1)

@@ -342,7 +342,7 @@ class ModelInstaller:
         if selection.stable is not None and selection.stable.version == file.version:
             announcement = announcement._replace(
                 stable_path=self._store.get_path(selection.stable),
-                stable_task_indices=selection.stable_task_indices,
+                stable_cameras=selection.stable_task_indices,
             )
         if self._context.shared_state.get_announcement() != announcement:
             self._context.shared_state.announce_model(*announcement)

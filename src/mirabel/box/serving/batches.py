@@ -28,7 +28,7 @@ class LoadedModel(NamedTuple):
     prepared: PreparedModel
     adaptation: AdaptedModelReader
     stable: "LoadedModel | None" = None  # these two are as in `Announcement`
-    stable_task_indices: tuple[int, ...] = ()
+    stable_cameras: tuple[int, ...] = ()
 
 
 class Inference(msgspec.Struct, gc=False):
@@ -41,6 +41,7 @@ class Inference(msgspec.Struct, gc=False):
     images: EncodedImages | None  # `decode_images` replaces them with `inputs`, or with `error`
     error: str | None
     needs_probabilities: bool  # False if it asks only for the labels of classifiers
+    camera: int  # its index in `CameraTable`
 
 
 class BatchResult(msgspec.Struct, frozen=True, gc=False):
@@ -98,7 +99,7 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
 def create_probe(model: Model, row_count: int) -> Inference:
     """Return a request of zeros, with which to measure the device."""
     inputs = np.zeros((row_count, *model.spec.input_shape), model.input_dtype)
-    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None, True)
+    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None, True, 0)
 
 
 def _list_pairs(requests: Sequence[Inference]) -> tuple[list[int], list[int], bool]:

@@ -41,6 +41,7 @@ class InferenceEngine:
 
     def __init__(self, device: Device, shared_state: SharedState, deadline_s: float) -> None:
         self.counters = ServingCounters()
+        self.cameras = shared_state.cameras
         self.core: ServingCore[Inference] | None = None
         self.loaded: LoadedModel | None = None
         self.next_loaded: LoadedModel | None = None  # replaces `loaded` at `swap_model`
@@ -85,7 +86,7 @@ class InferenceEngine:
                 self._device.can_replay = False  # until one of its batches has shown that
             previous, loaded = self.loaded, self.next_loaded
             self.loaded, self.next_loaded, self.is_swap_overdue = loaded, None, False
-            self.core.stable_task_indices = loaded.stable_task_indices
+            self.core.stable_cameras = loaded.stable_cameras
             if previous and previous.prepared is loaded.prepared:
                 return  # only the stable model's cameras have changed
             task_count = loaded.model.task_count
@@ -129,9 +130,8 @@ class InferenceEngine:
         if decode_s and self._device.is_metered:  # the CPU decodes while that device works
             decode_s = max(0.0, decode_s - row_count * core.latency.row_s)
         decode_s += output_s * get_cpu_slowdown()
-        if reason := core.submit(
-            request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s, decode_s
-        ):
+        times_s = (request.arrival_s, request.deadline_s, now_s, decode_s)
+        if reason := core.submit(request, task_indices, row_count, *times_s, request.camera):
             return self.count_refusal(reason, task_indices, row_count)
         self._pinned_count += request.is_pinned
         self.pending_count += 1
@@ -240,11 +240,12 @@ class InferenceEngine:
         while self._finished:
             requests, completion = self._finished.pop(0)
             self.responder.send_answers(requests, completion.result)
+            cameras = self.cameras
             for request in requests:
                 if request.error is None:
-                    self._shared_state.frame_samples.add_frame(
-                        request.task_indices, request.inputs, request.arrival_s
-                    )
+                    cameras.add_frame(request.camera, request.inputs, request.arrival_s)
+                else:
+                    cameras.record_failure(request.camera, request.arrival_s)
             self._remove_requests(requests)
 
     def record_late_request(self, now_s: float, cause: str | None = None) -> str:

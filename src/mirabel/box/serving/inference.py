@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from mirabel.box.cameras import REPLACEMENT_TIMEOUT_S
 from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.batches import NOT_FINITE, BatchResult, Inference
 from mirabel.box.serving.connection import Connection
@@ -31,9 +32,15 @@ from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
+from mirabel.learning.variants.cameras import NAMED_CAMERA_COUNT_MAX
 
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 _NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()
+_CAMERA_LIMIT_REPLY = HttpError(
+    400,
+    f"parameters.camera is a new name, but {NAMED_CAMERA_COUNT_MAX} other cameras, the limit, have "
+    f"sent requests in the last {REPLACEMENT_TIMEOUT_S:.0f} s",
+).encode_reply()
 
 
 class InferenceRoute(msgspec.Struct):
@@ -257,18 +264,26 @@ class InferenceEndpoint:
             request = decoder.create_raw_request(len(body))
         else:
             request = yield from parse_request(memoryview(body)[:json_bytes])
-        layout = decoder.get_layout(request)
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
-        inputs = yield from decoder.decode_inputs(request, body[json_bytes:])
         images = None
-        if isinstance(inputs, list):
-            images, inputs = (yield from self._open_images(inputs)), b""
-        elif json_bytes < len(body) <= 8 * JSON_STEP_BYTES and not route.head.is_compressed:
+        try:
+            layout = decoder.get_layout(request)
+            inputs = yield from decoder.decode_inputs(request, body[json_bytes:])
+            if isinstance(inputs, list):
+                images, inputs = (yield from self._open_images(inputs)), b""
+        except HttpError:
+            cameras, name = self._engine.cameras, request.camera_name
+            camera = cameras.record_request(name, decoder.task_indices, arrival_s)
+            if camera is not None:
+                cameras.record_failure(camera, arrival_s)
+            raise
+        is_small = json_bytes < len(body) <= 8 * JSON_STEP_BYTES
+        if images is None and is_small and not route.head.is_compressed:
             route.template = decoder.create_template(request, bytes(body[:json_bytes]), len(body))
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
-        decoded = (layout, request.id or "", request.timeout_s, inputs, images)
+        decoded = (layout, request.id or "", request.timeout_s, request.camera_name, inputs, images)
         return self._submit(route, connection, decoded, arrival_s, time.monotonic())
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
@@ -292,7 +307,10 @@ class InferenceEndpoint:
     ) -> Reply:
         if route.version is not None and not self._engine.closed_reason:
             self.check_version(route.version)
-        layout, request_id, timeout_s, inputs, images = request
+        layout, request_id, timeout_s, camera_name, inputs, images = request
+        camera = self._engine.cameras.record_request(camera_name, layout.task_indices, arrival_s)
+        if camera is None:
+            return _CAMERA_LIMIT_REPLY
         exchange = _Exchange(
             layout.task_indices,
             layout.row_count,
@@ -303,6 +321,7 @@ class InferenceEndpoint:
             images,
             None,
             layout.needs_probabilities,
+            camera,
             connection,
             connection.get_reply_index(),
             request_id,

@@ -111,7 +111,7 @@ class ModelLoader:
             return str(error)
 
     def _read_models(self, announcement: Announcement) -> LoadedModel:
-        version, path, variant, stable_path, stable_task_indices = announcement
+        version, path, variant, stable_path, stable_cameras = announcement
         keys = [
             (path, version, variant),
             *([(stable_path, version, STABLE)] if stable_path else ()),
@@ -121,7 +121,7 @@ class ModelLoader:
         # Requests have the layout of `loaded.model`, whichever weights answer them.
         if stable_path is None or stable.model is not loaded.model:
             return loaded
-        return loaded._replace(stable=stable, stable_task_indices=stable_task_indices)
+        return loaded._replace(stable=stable, stable_cameras=stable_cameras)
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
         model, weights = self._reader.read_model(path)

@@ -23,12 +23,17 @@ from mirabel.common.structs import NonNegativeInt
 from mirabel.learning.datasets.images import is_image_shape
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.variants.cameras import CAMERA_NAME_LENGTH_MAX
 
 JSON_LENGTH_HEADER = b"inference-header-content-length"
 ENCODED_INPUT = "encoded_image"
 RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
-# The layout, the id, the timeout in seconds, and either the rows or the files that hold them.
-DecodedRequest = tuple[Layout, str, float, Body, EncodedImages | None]
+# The layout, the id, the timeout in seconds, the camera's name or "", and either the rows or the
+# files that hold them.
+DecodedRequest = tuple[Layout, str, float, str, Body, EncodedImages | None]
+_CameraName = Annotated[
+    str, msgspec.Meta(max_length=CAMERA_NAME_LENGTH_MAX, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")
+]
 
 _LAYOUT_COUNT_MAX = 256
 _NULL = msgspec.Raw(b"null")
@@ -59,6 +64,7 @@ class _Output(msgspec.Struct, frozen=True, gc=False):
 class _RequestParameters(msgspec.Struct, frozen=True, gc=False):
     timeout: NonNegativeInt = 0  # microseconds; 0 selects the fleet's deadline
     binary_data_output: bool = False
+    camera: _CameraName | NonNegativeInt | None = None
 
 
 class Request(msgspec.Struct, gc=False):
@@ -70,6 +76,11 @@ class Request(msgspec.Struct, gc=False):
     @property
     def timeout_s(self) -> float:
         return 1e-6 * (self.parameters.timeout or math.inf) if self.parameters else math.inf
+
+    @property
+    def camera_name(self) -> str:
+        camera = self.parameters.camera if self.parameters else None
+        return "" if camera is None else str(camera)
 
 
 class _RawInput(msgspec.Struct, gc=False):
@@ -120,6 +131,7 @@ class RequestTemplate(msgspec.Struct, gc=False):
     body_bytes: int
     layout: Layout
     timeout_s: float
+    camera_name: str
 
     def match_body(self, body: Body) -> DecodedRequest | None:
         """Return None unless `body` is such a request, and is valid."""
@@ -133,8 +145,11 @@ class RequestTemplate(msgspec.Struct, gc=False):
             return None
         if body[id_end:json_end] != suffix:
             return None
-        inputs = check_finite(body[json_end:], self.decoder.model.input_dtype)
-        return self.layout, request_id, self.timeout_s, inputs, None
+        try:
+            inputs = check_finite(body[json_end:], self.decoder.model.input_dtype)
+        except HttpError:
+            return None
+        return self.layout, request_id, self.timeout_s, self.camera_name, inputs, None
 
 
 class RequestDecoder:
@@ -175,7 +190,8 @@ class RequestDecoder:
         if len(text) > JSON_STEP_BYTES or b"\\" in text or (token and text.find(token) != start):
             return None
         end, layout = start + len(token), self.get_layout(request)
-        return RequestTemplate(self, text[:start], text[end:], end, size, layout, request.timeout_s)
+        parameters = (request.timeout_s, request.camera_name)
+        return RequestTemplate(self, text[:start], text[end:], end, size, layout, *parameters)
 
     def decode_inputs(self, request: Request, binary: Body) -> Steps[Body | list[bytes]]:
         """Return the rows, or the image files that hold them. `binary` follows the JSON."""

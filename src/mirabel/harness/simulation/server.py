@@ -22,8 +22,8 @@ from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.adaptation import AdaptedHeads
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.signatures import (
-    ALL_TASKS_CAMERA,
     FRAME_INTERVAL_S,
     WINDOW_FRAME_COUNT,
     list_sample_indices,
@@ -100,7 +100,7 @@ class SimulatedServer:
             self._trace.set_stable_tasks(tasks)
 
     def take_samples(self) -> Iterator[tuple[int, Array]]:
-        """As `FrameSamples.take_samples`."""
+        """Yield each camera that has new frames, with samples of those."""
         frames, self._frames, model = self._frames, [], self._context.model
         if frames and self._context.policy.variants.enabled:
             routes, times_s, rows = map(np.concatenate, zip(*frames, strict=True))

@@ -108,7 +108,7 @@ class ServingTrace:
         self._server.core.has_drift = has_drift
 
     def set_stable_tasks(self, task_indices: tuple[int, ...]) -> None:
-        self._server.core.stable_task_indices = task_indices
+        self._server.core.stable_cameras = task_indices
 
     def _generate_window(self) -> None:
         start_s, traffic = self._window_count * WINDOW_S, self._context.traffic

@@ -16,8 +16,8 @@ from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.signatures import (
-    ALL_TASKS_CAMERA,
     SignatureMemory,
     list_sample_indices,
 )
@@ -51,6 +51,7 @@ class TrainingFocus(NamedTuple):
     onsets_s: tuple[float, ...] = ()  # earlier labels describe conditions that have ended
     clean_task_indices: tuple[int, ...] = ()  # on cameras without the drift that it is learning
     variant_task_indices: tuple[int, ...] = ()  # as `VariantSelector.task_indices`
+    drifted_cameras: tuple[tuple[int, float], ...] = ()  # by their inputs, each with its onset
 
     @property
     def is_alarmed(self) -> bool:

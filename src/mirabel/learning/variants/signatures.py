@@ -14,9 +14,7 @@ import numpy as np
 
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
-from mirabel.learning.model.spec import TASK_COUNT_MAX
 
-ALL_TASKS_CAMERA = TASK_COUNT_MAX  # any other camera has the index of its task
 FRAME_INTERVAL_S = 0.1  # at most one frame of a camera is sampled in this time
 WINDOW_FRAME_COUNT = 24
 SAMPLE_VALUE_COUNT = 768

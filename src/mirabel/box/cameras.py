@@ -1,0 +1,134 @@
+"""Each camera's counters and latest frames, in shared memory. Only the server writes.
+
+The server copies a sampled frame and computes nothing. The agent and the trainer read the copies.
+"""
+
+import math
+import mmap
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.model import Model
+from mirabel.learning.variants.cameras import (
+    CAMERA_NAME_LENGTH_MAX,
+    NAMED_CAMERAS,
+    SAMPLE_INTERVAL_S,
+    get_route_camera,
+)
+
+# With every index in use, a new name takes that of a camera which has been silent for this long.
+REPLACEMENT_TIMEOUT_S = 600.0
+
+_CAMERA_COUNT = NAMED_CAMERAS.stop
+_RING_FRAME_COUNT_MIN, _RING_FRAME_COUNT_MAX, _RING_BYTES_MAX = 4, 128, 8 << 20
+_NAME_BYTES_MAX = 4 * CAMERA_NAME_LENGTH_MAX
+
+
+class CameraActivity(NamedTuple):
+    camera: int
+    name: str  # empty for a route
+    task_mask: int  # of the tasks that a named camera has asked for
+    requested_at_s: float  # of its last request, whether or not that was answered
+    failed_at_s: float  # of its last request with an invalid input, or 0
+
+
+def _allocate_words(count: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, 8 * count))
+
+
+class CameraTable:
+    """Each reading process has its own position in the rings."""
+
+    def __init__(self, model: Model) -> None:
+        self._frame_bytes = frame_bytes = model.spec.input_bytes
+        size = min(_RING_BYTES_MAX // frame_bytes, _RING_FRAME_COUNT_MAX)
+        self._ring_size = size = max(size, _RING_FRAME_COUNT_MIN)
+        self._memory = mmap.mmap(-1, _CAMERA_COUNT * size * frame_bytes)
+        values = np.frombuffer(self._memory, model.input_dtype)
+        self._frames = values.reshape(_CAMERA_COUNT, size, *model.spec.input_shape)
+        self._frame_times_s = _allocate_words(_CAMERA_COUNT * size).cast("d")
+        self._write_counts = _allocate_words(_CAMERA_COUNT).cast("q")
+        self._request_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
+        self._failure_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
+        self._task_masks = _allocate_words(_CAMERA_COUNT).cast("Q")
+        names = mmap.mmap(-1, _CAMERA_COUNT * _NAME_BYTES_MAX)
+        self._names = np.frombuffer(names, f"S{_NAME_BYTES_MAX}")
+        self._cameras_by_name: dict[str, int] = {}  # the server's
+        self._intervals = [-1] * _CAMERA_COUNT  # the server's: that of each camera's last sample
+        self._read_counts = [0] * _CAMERA_COUNT
+
+    # Called in the server.
+
+    def record_request(self, name: str, task_indices: tuple[int, ...], now_s: float) -> int | None:
+        """Return the request's camera, or `None` if `name` is new and every index is in use."""
+        if not name:
+            camera: int | None = get_route_camera(task_indices)
+        elif camera := self._cameras_by_name.get(name) or self._add_camera(name, now_s):
+            for task_index in task_indices:
+                self._task_masks[camera] |= 1 << task_index
+        if camera is not None:
+            self._request_times_s[camera] = now_s
+        return camera
+
+    def record_failure(self, camera: int, now_s: float) -> None:
+        self._failure_times_s[camera] = now_s
+
+    def add_frame(self, camera: int, inputs: bytes | bytearray, now_s: float) -> None:
+        """Copy the first row of a request, unless its camera has a sample of this interval."""
+        if (interval := int(now_s / SAMPLE_INTERVAL_S)) != self._intervals[camera]:
+            self._intervals[camera], count = interval, self._write_counts[camera]
+            slot, size = camera * self._ring_size + count % self._ring_size, self._frame_bytes
+            self._memory[slot * size : (slot + 1) * size] = memoryview(inputs)[:size]
+            self._frame_times_s[slot] = now_s
+            self._write_counts[camera] = count + 1
+
+    def _add_camera(self, name: str, now_s: float) -> int | None:
+        camera = min(NAMED_CAMERAS, key=self._request_times_s.__getitem__)
+        if old_name := self._names[camera].decode():
+            if now_s < self._request_times_s[camera] + REPLACEMENT_TIMEOUT_S:
+                return None
+            self._cameras_by_name.pop(old_name, None)
+        self._names[camera], self._task_masks[camera] = name.encode(), 0
+        self._cameras_by_name[name] = camera
+        return camera
+
+    # Called in the agent or the trainer.
+
+    def list_cameras(self) -> list[CameraActivity]:
+        """Return the cameras that have sent a request since the boot."""
+        return [
+            CameraActivity(
+                camera,
+                self._names[camera].decode(errors="replace"),  # it may be half written
+                self._task_masks[camera],
+                time_s,
+                self._failure_times_s[camera],
+            )
+            for camera, time_s in enumerate(self._request_times_s.tolist())
+            if time_s
+        ]
+
+    def take_samples(self, camera: int, count_max: float = math.inf) -> tuple[Array, Array]:
+        """Return the times and copies of the new frames, oldest first, and evenly thinned."""
+        size, count = self._ring_size, self._write_counts[camera]
+        start = max(self._read_counts[camera], count - size)
+        self._read_counts[camera], step = count, max(math.ceil((count - start) / count_max), 1)
+        indices = np.arange(count - 1, start - 1, -step)[::-1]
+        times_s = np.asarray(self._frame_times_s)[camera * size + indices % size]
+        frames = self._frames[camera, indices % size]
+        # The server may have overwritten the oldest meanwhile, and may be writing the next.
+        first = int(indices.searchsorted(self._write_counts[camera] - size, "right"))
+        return times_s[first:], frames[first:]
+
+    def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> Array:
+        """Return the new frames of each (camera, onset) since that onset, oldest first."""
+        all_times_s, all_frames = [np.empty(0)], [self._frames[0, :0]]
+        for camera, onset_s in onsets_s:
+            times_s, frames = self.take_samples(camera)
+            all_times_s.append(times_s[times_s >= onset_s])
+            all_frames.append(frames[times_s >= onset_s])
+        ordered: Array = np.concatenate(all_frames)[np.concatenate(all_times_s).argsort()]
+        return ordered

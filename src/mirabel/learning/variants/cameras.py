@@ -1,0 +1,14 @@
+"""The indices of a box's cameras: one for each task's route, one for `_all`, then the named."""
+
+from mirabel.learning.model.spec import TASK_COUNT_MAX
+
+ALL_TASKS_CAMERA = TASK_COUNT_MAX
+NAMED_CAMERA_COUNT_MAX = 32
+NAMED_CAMERAS = range(ALL_TASKS_CAMERA + 1, ALL_TASKS_CAMERA + 1 + NAMED_CAMERA_COUNT_MAX)
+CAMERA_NAME_LENGTH_MAX = 64
+SAMPLE_INTERVAL_S = 0.04  # at most one frame of a camera is sampled in this time
+
+
+def get_route_camera(task_indices: tuple[int, ...]) -> int:
+    """Return the camera of a request that names none."""
+    return task_indices[0] if len(task_indices) == 1 else ALL_TASKS_CAMERA
