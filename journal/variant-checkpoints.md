@@ -35,6 +35,9 @@ suspect's update would have revealed that update.
   costs nothing unless a return follows.
 - **The whole norm missed the original attack**, whose update is as long as an honest one but all in the heads. With the heads'
   norm as a second measure, those rounds were 20, 41, 4, 1, 1, 1, 1 and 2%.
+- **A rollback could publish a private model.** A checkpoint belongs to the variant with its source's number only if that is older.
+  A rollback renewed the `created_version` of a checkpoint whose private variant had been evicted, and its next return replaced
+  the public variant with that number (shown on a real coordinator). A rollback now removes the mark from such a checkpoint.
 - **Our first closed-loop test could not fail.** Boxes with no wrong answer send zeros, so the crafted box was alone and was
   rejected. The test's labels now have 5% noise.
 
@@ -78,5 +81,7 @@ round 10. Such harm is too small for an alarm, and a round of 30 s has only one 
   before the heads' norm was added: 21% wrong with four boxes, and a rise from 13% to 19% with twelve. An update that is
   crafted for the backbone should do the same now.
 - If such a box causes a return, a much busier honest box can be the suspect, and then learns alone.
+- A box that crafts its updates from a variant's founding round harms the first checkpoint too. In the federation test with three or four
+  boxes, the others then stayed over 25% wrong for 3 to 9 rounds, against 2 or 3 rounds over the limit for a later start.
 - Checkpoints need spare numbers, and there are four in all.
 - Nothing was measured with a model that trains scales, or with boxes of release 0.4.0.

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from mirabel.coordinator.protocol.publishing import add_canary
+from mirabel.coordinator.protocol.publishing import add_canary, restore_table
 from mirabel.learning.exchange.updates import replace_record
 from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates
 from tests.support.learning import advance_version, close_round, create_pointer
@@ -104,6 +104,19 @@ def test_one_box_forces_no_return_and_is_isolated_at_its_third_update(start):
         notes.append(result.rejected.get("box0") or result.counted["box0"].note)
     assert notes[0] == "too_few_contributors"
     assert notes[-1] == "isolated"
+
+
+def test_rollback_links_no_checkpoint_to_the_variant_that_evicted_its_own():
+    base = create_base(
+        {"private_box_ids": frozenset({"box0", "box1"}), "task_indices": (0,)}, {}, {}
+    )
+    base = run_round(base, [1, 1])[0]._replace(serving_counts={CHECKPOINT: 2})
+    old = advance_version(base, close_round(CLOSER, base, create_updates("rain", 3, score=20)))
+    current, _ = run_round(old, [2] * 3)
+    table = restore_table(old.table, current.table, current.version + 1)
+    base, _ = run_round(old._replace(version=current.version + 1, table=table), [CHECKPOINT] * 2)
+    assert list_offers(base, "other") == [1, 2, 3]
+    assert get_bytes(base, 1) == get_bytes(old, 1) != get_bytes(old, CHECKPOINT)
 
 
 def test_checkpoint_gives_way_before_an_unused_variant():

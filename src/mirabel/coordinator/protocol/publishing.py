@@ -8,12 +8,14 @@ from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.records import Tasks
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
+from mirabel.learning.variants.checkpoints import has_source
 from mirabel.learning.variants.lifecycle import advance_variants
 
 
 def restore_table(old: VariantTable, current: VariantTable, version: int) -> VariantTable:
     """Return the table of `version`, which rolls back from `current` to `old`."""
     identities = {(item.variant, item.created_version) for item in current.variants}
+    old_variants = {item.variant: item for item in old.variants}
     variants = tuple(
         replace(
             item,
@@ -25,6 +27,8 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
             ),
             trained_version=version,
             assigned_box_ids=frozenset(),
+            # A later `created_version` would link it to the variant that evicted its own.
+            checkpoint=item.checkpoint if has_source(item, old_variants) else None,
         )
         for item in old.variants
     )

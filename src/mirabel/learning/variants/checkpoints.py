@@ -57,7 +57,7 @@ def find_returns(
     """
     returns = {}
     for number, item in variants.items():
-        if (checkpoint := item.checkpoint) and _has_source(item, variants):
+        if (checkpoint := item.checkpoint) and has_source(item, variants):
             opponent_ids = {*box_ids[checkpoint.variant]} - {checkpoint.suspect_box_id}
             if len(box_ids[number]) >= max(len(opponent_ids), _VOTER_COUNT_MIN):
                 returns[checkpoint.variant] = number
@@ -91,7 +91,7 @@ def advance_checkpoints(
     variants = {
         number: item
         for number, item in new.items()
-        if item.checkpoint is None or number in used_numbers or _has_source(item, new)
+        if item.checkpoint is None or number in used_numbers or has_source(item, new)
     }
     copies = {}
     for source, step in sorted(steps.items(), key=lambda item: -len(item[1].box_ids)):
@@ -99,7 +99,7 @@ def advance_checkpoints(
         if number is None or step.parent_error is None:
             continue
         entry, saved = variants[source], variants.get(number)
-        previous = saved.checkpoint if saved and _has_source(saved, variants) else None
+        previous = saved.checkpoint if saved and has_source(saved, variants) else None
         box_ids = frozenset(step.box_ids).union(previous.box_ids if previous else ())
         if saved and previous and step.parent == source and not previous.is_proposed:
             rate, label_count = step.parent_error
@@ -130,7 +130,7 @@ def advance_checkpoints(
     return tuple(variants[number] for number in sorted(variants)), copies
 
 
-def _has_source(item: Variant, variants: Mapping[int, Variant]) -> bool:
+def has_source(item: Variant, variants: Mapping[int, Variant]) -> bool:
     """Return whether `item` is the checkpoint of a variant that still has its number."""
     source = variants.get(item.checkpoint.variant) if item.checkpoint else None
     return source is not None and source.created_version < item.created_version
@@ -141,7 +141,7 @@ def _find_number(
 ) -> int | None:
     """Return the number for the checkpoint of `source`, unless boxes use it or none is spare."""
     for number, item in variants.items():
-        if item.checkpoint and item.checkpoint.variant == source and _has_source(item, variants):
+        if item.checkpoint and item.checkpoint.variant == source and has_source(item, variants):
             return None if number in used_numbers else number
     free = [number for number in range(VARIANT_COUNT_MAX, 0, -1) if number not in variants]
     abandoned = [
