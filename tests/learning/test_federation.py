@@ -138,11 +138,14 @@ def favour_first_class(payload):
     [favour_first_class, lambda payload: scale_update(MODEL, payload, -10)],
     ids=["biased", "reversed"],
 )
-def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant_for_long(alter_update):
-    fleet, errors = Fleet(4, label_noise=0.05), []  # a box with no wrong answer sends zeros
+@pytest.mark.parametrize("box_count", [3, 4])
+def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant_for_long(alter_update, box_count):
+    fleet, errors = Fleet(box_count, label_noise=0.05), []  # with no wrong answer, it sends zeros
+    honest_indices = range(1, box_count)
     for index in range(10):
-        fleet.run_round([1] * 4, alter_update=alter_update if index >= 2 else None)
-        errors.append(max(fleet.measure_error(box_index, 1) for box_index in (1, 2, 3)))
+        fleet.run_round([1] * box_count, alter_update=alter_update if index >= 2 else None)
+        errors.append(max(fleet.measure_error(box_index, 1) for box_index in honest_indices))
     assert sum(error > errors[1] + 0.05 for error in errors[2:]) <= 3
     assert errors[-1] < errors[1] + 0.05
-    assert list(map(fleet.get_variant, (1, 2, 3))) == [1] * 3
+    (variant,) = set(map(fleet.get_variant, honest_indices))
+    assert variant == 1 if box_count == 4 else variant > 1  # two boxes continue in private
