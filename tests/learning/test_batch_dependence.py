@@ -59,6 +59,18 @@ def test_dependence_that_only_a_later_version_shows_has_no_effect(monkeypatch):
     assert prepared.runtime == "onnxruntime"
 
 
+@pytest.mark.parametrize(
+    ("name", "datatype"),
+    [("minimum", "UINT8"), ("counting", "FP32"), ("indexed", "FP32"), ("rescaling", "FP32")],
+)
+def test_stored_numpy_backbone_that_breaks_its_contract_answers_each_row_alone(name, datatype):
+    factory = f"tests.cli.test_reproducible_features:create_{name}_backbone"
+    model = Model(ModelSpec((TaskSpec("door", 2),), factory, "input", (4096,), datatype))
+    weights = model.initialize_weights(0)
+    assert_independent_rows(model, model.prepare(weights, 1).compute_features)
+    assert_independent_rows(model, lambda inputs: model.compute_features(weights, inputs))
+
+
 def test_independent_rows_share_one_pass(monkeypatch):
     model = create_model(monkeypatch, lambda x: x - x.amin(1, keepdim=True))
     weights = model.initialize_weights(0)
