@@ -45,6 +45,10 @@ ResNet-18 1.02, ViT-tiny 1.12, MobileNetV3 1.37 and EfficientNet-B0 1.65.
   with exact formulas, and only `silu` uses the runtime's. `fit` still compares both runtimes on real rows.
 - **Constants that come from weights.** The module is captured twice, with different weights, and the
   captures must be equal. That replaces a recorder of every tensor that a pass read.
+- **Changed code.** At first only the probe compared a stored graph with the installed module. It missed a new
+  brightening of dark frames: 41 of 60 answers were wrong, even after `export`, `fit` and `publish`, since a process keeps
+  its first graph. The certificate now has a digest of the PyTorch calls of one pass, with their arguments and constants.
+  That takes 0.05 to 0.12 s. A digest of the source files would miss a setting, and change with every comment.
 - **Where the graph is stored.** 0.4.0 refuses an unknown tensor, and loses other metadata when it applies a
   delta. It does pass on `int8.ranges`, and ignores unknown members of that JSON. So the graph is there, 1 to
   13 kB before Base64.
@@ -82,6 +86,9 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
 - PyTorch 2.5 cannot decompose a captured attention layer, so ViT-tiny lost INT8 there. 2.6 can.
 - Autocast misses a convolution under `vmap`. The pass then fell back to single rows, and silently lost its
   batch statistics. The operands are now cast explicitly.
+- A certified batch can still differ from one row, as after `squeeze()`, so a probe compares the two. Its first
+  tolerance, 1e-4, refused EfficientNet-B0, whose rounding errors reach 0.9% on noise.
+- A capture copies the input of an inactive dropout, which PyTorch returns itself, and so lost a later write to it.
 - `len(x)` must return an integer, which fixes the row count of a capture. Such a module trains under `vmap`.
 - TorchScript modules and operators outside the list lose INT8.
 - ONNX Runtime's maximum over an axis can ignore a NaN that PyTorch's returns.

@@ -24,7 +24,7 @@ from mirabel.learning.runtime.torch_adapter import TorchBackbone
 from mirabel.learning.training.gradients import expand_gradient
 from tests.learning.test_exported_operators import Preprocessed
 from tests.support.commands import invoke_command
-from tests.support.row_modules import create_backbone
+from tests.support.row_modules import FunctionModule, compute_rows_alone, create_backbone
 from tests.support.scales import SCALES_POLICY, MixedNetwork, create_frames, create_spec
 
 FRAMES = create_frames(32, 0)
@@ -110,6 +110,42 @@ def test_a_graph_of_other_code_or_a_damaged_one_is_replaced(certified, is_damage
     )
     assert prepared.runtime == "onnxruntime"
     np.testing.assert_allclose(prepared.compute_features(FRAMES.inputs), expected, atol=1e-5)
+
+
+def brighten_rows(threshold):
+    return lambda x: torch.where(x.mean(1, keepdim=True) < threshold, 4 * x, x)
+
+
+@pytest.mark.parametrize(
+    ("stored_function", "function"),
+    [
+        (lambda x: x, brighten_rows(-1)),
+        (brighten_rows(-9), brighten_rows(-1)),
+        (brighten_rows(torch.tensor(-9.0)), brighten_rows(torch.tensor(-1.0))),
+        (lambda x: (x.relu(), x)[0], lambda x: (x.relu(), x)[1]),
+        (lambda x: x - x.amin(1, keepdim=True), lambda x: x - x.min()),
+    ],
+)
+def test_a_change_of_the_code_that_no_probe_shows_is_served_and_trained(stored_function, function):
+    earlier = create_backbone(lambda: Preprocessed(stored_function), (2,))
+    weights = earlier.initialize_weights(0)
+    weights = {**weights, CERTIFICATE: earlier.certify(weights).content}
+    backbone = create_backbone(lambda: Preprocessed(function), (2,))
+    inputs = np.array([[-3, -2], [2, 3]], np.float32)
+    expected = compute_rows_alone(backbone, inputs)
+    served = backbone.prepare(weights, 1).compute_features(inputs)
+    for actual in (served, backbone.run_forward(weights, inputs, False).features):
+        np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "function", [lambda x: x.squeeze().cumsum(1), lambda x: x if x.shape[0] == 1 else 2 * x]
+)
+def test_a_module_whose_batch_takes_another_path_is_trained_as_it_is_served(function):
+    backbone = create_backbone(lambda: FunctionModule(function), (3, 3))
+    inputs = np.arange(18, dtype=np.float32).reshape(2, 3, 3)
+    actual = backbone.run_forward(backbone.initialize_weights(0), inputs, False).features
+    np.testing.assert_allclose(actual, compute_rows_alone(backbone, inputs))
 
 
 def multiply_by_count(inputs):

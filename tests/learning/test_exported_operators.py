@@ -9,9 +9,10 @@ import torch
 from torch.nn import functional
 
 from mirabel.common.errors import InputError
+from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.runtime.allowlist import registry
 from tests.support.commands import invoke_command
-from tests.support.row_modules import create_backbone, serve_function
+from tests.support.row_modules import FunctionModule, create_backbone, serve_function
 
 VALUES = (-201, -17, -3, -0.7, -0.0, 0.0, 0.05, 0.3, 1, 5.5, 254, 255)
 PAIRS = np.array(list(itertools.product(VALUES, repeat=2)), np.float32)
@@ -26,6 +27,11 @@ def join_results(*functions):
 
 def assign_through_view(x):
     x.view(-1, 2, 1)[:, 0].add_(x[:, 1:] > 100)
+    return x
+
+
+def assign_through_dropout(x):
+    torch.nn.Dropout().eval()(x).relu_()
     return x
 
 
@@ -80,6 +86,7 @@ TRANSLATED_ON_PAIRS = {
         lambda x: (x >= 1) & ~(x == 254) | (x <= -3) ^ (x != 0),
         lambda x: torch.cosine_similarity(x[:, None] / 1e5, 1e-4 * torch.eye(2), dim=-1),
         assign_through_view,
+        assign_through_dropout,
     ),
     "along_rows": (
         lambda x: x - x.min(),
@@ -182,6 +189,20 @@ class Preprocessed(torch.nn.Linear):
 def test_activations_that_are_not_finite_give_no_int8_candidate():
     backbone = create_backbone(lambda: Preprocessed(torch.sqrt), (2,))
     assert not list(backbone.generate_int8_candidates(backbone.initialize_weights(0), PAIRS))
+
+
+def test_int8_version_on_which_the_graph_differs_from_the_module_is_served_by_pytorch(monkeypatch):
+    # This wrong translation is right while the layer's outputs are positive.
+    monkeypatch.setitem(registry.TRANSLATIONS, "abs", lambda call, value: value)
+    backbone = create_backbone(
+        lambda: torch.nn.Sequential(torch.nn.Linear(2, 8), FunctionModule(torch.abs)), (2,)
+    )
+    weights = {**backbone.initialize_weights(0), "0.bias": np.full(8, 9, np.float32)}
+    weights[INT8_RANGES] = next(backbone.generate_int8_candidates(weights, PAIRS / 255)).ranges
+    assert backbone.prepare(weights, 1).precision == "int8"
+    weights["0.bias"] = -weights["0.bias"]
+    prepared = backbone.prepare(weights, 1)
+    assert (prepared.runtime, prepared.precision) == ("pytorch", "fp32")
 
 
 def create_absolute_backbone(spec):

@@ -89,6 +89,12 @@ def check_module(seed):
     return prepared.runtime, backbone.is_batched(weights, len(inputs))
 
 
+@pytest.fixture(autouse=True)
+def disable_batch_probe(monkeypatch):
+    """It would hide a batch that was certified wrongly."""
+    monkeypatch.setattr("mirabel.learning.runtime.torch_adapter._BATCH_ERROR_MAX", np.inf)
+
+
 def test_random_modules_compute_each_row_alone():
     outcomes = set(map(check_module, range(SEED_COUNT)))
     assert outcomes >= {("onnxruntime", True), ("onnxruntime", False), ("pytorch", False)}

@@ -22,6 +22,7 @@ _CONTENT_BYTES_MAX = 256 << 20
 
 class Certificate(msgspec.Struct, frozen=True):
     input_shape: tuple[int, ...]
+    trace_digest: bytes  # identifies the module's code; see `torch_traces`
     graph: bytes  # ONNX without the weights
     graph_refusal: str  # why `graph` is empty
     batching_refusal: str  # why PyTorch must not run it on a whole batch; empty if it may

@@ -30,9 +30,11 @@ try:
     from mirabel.learning.runtime import certificates, torch_modules, torch_rows, torch_scales
     from mirabel.learning.runtime.int8_calibration import generate_candidates
     from mirabel.learning.runtime.onnx_builder import UnsupportedModuleError
+    from mirabel.learning.runtime.onnx_int8 import compute_relative_error
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
     from mirabel.learning.runtime.torch_batching import find_batching_refusal
     from mirabel.learning.runtime.torch_export import export_graph
+    from mirabel.learning.runtime.torch_traces import compute_trace_digest
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
         count_multiply_adds,
@@ -44,6 +46,7 @@ except ImportError as error:
 logger = logging.getLogger(__name__)
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
+_BATCH_ERROR_MAX = 0.05  # relative; on noise, a network can amplify rounding errors
 _BLOCK_SIDE = 8
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 
@@ -167,7 +170,9 @@ class TorchBackbone:
     def certify(self, weights: Weights) -> Certification:
         graph, refusal = self._get_graph(weights), self._get_batching_refusal(weights)
         parts = (b"", graph) if isinstance(graph, str) else (graph, "")
-        certificate = certificates.Certificate(self._spec.input_shape, *parts, refusal)
+        certificate = certificates.Certificate(
+            self._spec.input_shape, self._trace_digest, *parts, refusal
+        )
         return Certification(certificates.encode_certificate(certificate), certificate.describe())
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
@@ -250,9 +255,24 @@ class TorchBackbone:
             "int8" if sessions.int8 else "fp32",
         )
 
+    @functools.cached_property
+    def _trace_digest(self) -> bytes:
+        module = self.create_module(self._zero_weights)
+        digest = compute_trace_digest(module, torch.ones(1, *self._spec.input_shape))
+        torch_modules.release_module(module, self._shared_modules)
+        return digest
+
+    def _read_certificate(self, weights: Weights) -> certificates.Certificate | None:
+        """Return `None` also if the module's code has changed since it was certified."""
+        stored = certificates.read_certificate(weights, self._spec.input_shape)
+        if stored and stored.trace_digest != self._trace_digest:
+            reason = "the module makes other PyTorch calls than the one that was certified"
+            logger.warning("stored_graph_ignored", extra={"reason": reason})
+            return None
+        return stored
+
     def _adopt_graph(self, weights: Weights, thread_count: int) -> PreparedBackbone | None:
-        """Use the stored graph, unless the module's code has changed since it was certified."""
-        if (stored := certificates.read_certificate(weights, self._spec.input_shape)) is None:
+        if (stored := self._read_certificate(weights)) is None:
             return None
         prepared = None
         if stored.graph:
@@ -283,13 +303,23 @@ class TorchBackbone:
 
     def _get_batching_refusal(self, weights: Weights) -> str:
         if self._batching_refusal is None:
-            stored = certificates.read_certificate(weights, self._spec.input_shape)
+            stored = self._read_certificate(weights)
             self._batching_refusal = (
-                stored.batching_refusal
-                if stored
-                else find_batching_refusal(self.create_module(weights), self._spec.input_shape)
+                stored.batching_refusal if stored else self._find_batching_refusal(weights)
             )
         return self._batching_refusal
+
+    def _find_batching_refusal(self, weights: Weights) -> str:
+        """The capture of a batch does not cover one row, whose axis `squeeze()` would remove."""
+        if refusal := find_batching_refusal(self.create_module(weights), self._spec.input_shape):
+            return refusal
+        inputs = create_probe_inputs(self._spec, 2)
+        with torch.no_grad():
+            batch = self.call_module(self.create_module(weights), inputs, is_batched=True).numpy()
+        rows = self.compute_features(weights, inputs)
+        if batch.shape != rows.shape or compute_relative_error(batch, rows) > _BATCH_ERROR_MAX:
+            return "it computes other features for a batch than for one row"
+        return ""
 
     def _check_session(self, session: OnnxSession, weights: Weights, inputs: Array) -> None:
         """Raise `ValueError` if it differs from a fresh module by more than rounding does."""

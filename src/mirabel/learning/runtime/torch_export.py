@@ -31,6 +31,7 @@ from mirabel.learning.runtime.onnx_builder import (
 from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
 
 _DTYPES = {torch.float32: FLOAT, torch.int64: INTEGER, torch.bool: BOOLEAN}
+_DROPOUTS = {item for name, item in vars(torch.nn.functional).items() if "dropout" in name}
 _EXPORT_LOCK = threading.Lock()  # `torch.export` changes global state
 
 
@@ -69,7 +70,7 @@ def report_export_errors() -> Iterator[None]:
 
 
 def capture_module(module: Any, inputs: Any, dynamic_shapes: Any = None) -> Any:
-    with _DataGuard():
+    with _AliasGuard():
         return torch.export.export(module, (inputs,), dynamic_shapes=dynamic_shapes, strict=False)
 
 
@@ -96,12 +97,14 @@ def get_features_node(program: Any) -> Any:
     return node
 
 
-class _DataGuard(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+class _AliasGuard(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
         if getattr(function, "__self__", None) is torch.Tensor.data:
             raise UnsupportedModuleError("it uses `.data`, which torch.export does not follow")
+        if function in _DROPOUTS and not (keywords["training"] and keywords["p"]):
+            return arguments[0]  # as PyTorch does; a capture would copy it, and lose a later write
         return function(*arguments, **(keywords or {}))
 
 
