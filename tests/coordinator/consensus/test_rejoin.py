@@ -227,6 +227,30 @@ def test_second_record_proves_only_a_current_disk(tmp_path):
             asyncio.run(trust_disk(restarted.config))
 
 
+def test_second_record_does_not_prove_a_disk_that_missed_an_unfinished_recovery(tmp_path):
+    """The replica votes on an empty directory, as if its disk had not been mounted."""
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        holder, returning, lagging = replicas
+        start_replicas(replicas)
+        wait_until(lambda: all(item.call("get_disk_state") == "current" for item in replicas))
+        returning.kill()
+        returning.save_disk()
+        returning.wipe_disk()
+        returning.config.data_dir.with_suffix(".recovering").touch()
+        start_replicas([returning])
+        lagging.kill()
+        holder.write_value("20")
+        for replica in (holder, returning):
+            replica.kill()
+        returning.restore_disk()
+        for replica in (returning, lagging):
+            replica.start()
+        assert returning.call_until_available("get_disk_state") == "unproven"
+        assert_waits_without_member(returning, holder)
+        start_replicas([holder])
+        assert [replica.read_value() for replica in replicas] == ["20"] * 3
+
+
 def count_events(replicas, event):
     return sum(replica.count_events(event) for replica in replicas)
 

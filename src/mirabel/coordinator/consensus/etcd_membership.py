@@ -60,6 +60,7 @@ class _DirectoryStorage:
 
     async def replace_copy(self, promise: Generation, state: State | None) -> None:
         def write_file() -> None:
+            self._progress.revoke_lineage()  # every process rewrites the file before it appends
             self._file.replace_copy(promise, state)
             self._progress.advance()
 

@@ -34,7 +34,7 @@ class ProgressCounter:
         self._paths = [data_dir / name, progress_dir / name] if progress_dir else []
         self._incomplete_path = data_dir / "incomplete"
         self._lock = threading.Lock()
-        self._has_recovered = False
+        self._has_recovered = self._has_revoked_lineage = False
         if not progress_dir:
             # This run's acknowledgements go uncounted, so an earlier count must prove nothing.
             (data_dir / name).unlink(missing_ok=True)
@@ -66,6 +66,17 @@ class ProgressCounter:
                     file.write(_RECORD_FORMAT % (self._lineage, self._count))
                     os.fdatasync(file)
 
+    def revoke_lineage(self) -> None:
+        """Call this before the store acknowledges anything. It blocks.
+
+        A rolled-back directory's votes are not counted. The directory that matches the separate
+        record lacks them, so it must not be current if it returns.
+        """
+        with self._lock:
+            if self.is_rolled_back and not (self._has_recovered or self._has_revoked_lineage):
+                write_atomically(self._paths[1], _RECORD_FORMAT % (_create_lineage(), 0))
+                self._has_revoked_lineage = True
+
     def mark_incomplete(self) -> None:
         """Record that the directory was empty or old, until `mark_recovered`. It blocks."""
         with self._lock:
@@ -77,13 +88,17 @@ class ProgressCounter:
         """Call this once everything recovered from the peers is durable. It blocks."""
         with self._lock:
             if not self.is_current:
-                self._lineage = secrets.token_hex(16).encode()
+                self._lineage = _create_lineage()
                 for path in self._paths:
                     create_directory(path.parent)
                     write_atomically(path, _RECORD_FORMAT % (self._lineage, self._count))
                 self._incomplete_path.unlink(missing_ok=True)
                 sync_directory(self._incomplete_path.parent)
             self.is_current, self.is_old, self._has_recovered = True, False, True
+
+
+def _create_lineage() -> bytes:
+    return secrets.token_hex(16).encode()
 
 
 def _read_record(path: Path) -> tuple[bytes, int] | None:
