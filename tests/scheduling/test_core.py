@@ -509,15 +509,20 @@ def test_contended_box_admits_again_after_a_pause_during_a_native_batch():
     assert sum(8.0 <= time_s < 9.0 for time_s in answered_times_s) == 200
 
 
-@pytest.mark.parametrize("budget", [420, 350, 300])
-def test_busy_box_answers_clean_cameras_with_the_stable_model(budget):
+@pytest.mark.parametrize("is_reserved", [False, True])
+@pytest.mark.parametrize(("budget", "has_spare_time"), [(420, True), (350, True), (300, False)])
+def test_a_second_model_runs_in_reserved_or_else_spare_time(budget, has_spare_time, is_reserved):
     arrivals_s, tasks = draw_arrivals(SURGE, 30)
     server = create_server(budget)
-    server.core.stable_cameras = (1, 2)
+    server.core.stable_cameras, server.core.reserves_second_pass = (1, 2), is_reserved
     requests = [(s, (task,), 1, DEADLINE_S) for s, task in zip(arrivals_s, tasks, strict=True)]
     server.run_until(31, requests)
     assert max(time_s - arrivals_s[min(batch)] for batch, time_s in server.answered) <= WINDOW_S
-    assert server.mixed == []
+    mixed_fraction = np.count_nonzero(tasks[server.mixed]) / np.count_nonzero(tasks)
+    if is_reserved:
+        assert mixed_fraction == 0
+    else:
+        assert mixed_fraction < 0.4 if has_spare_time else mixed_fraction > 0.8
 
 
 def test_a_batch_that_was_divided_between_two_models_takes_no_more_requests():

@@ -33,6 +33,8 @@ _PROBE_INTERVAL_S = 0.1
 # the second, so that batches stay large and other routes find room.
 _SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
 _OVERLOAD_UTILIZATION = 0.9
+# Above this, a second model's overhead takes too much of the time that is left for training.
+_TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
 _BUSY_UTILIZATION = 0.5
 # A batch that waits leaves this fraction of the deadline free for a burst of arrivals.
@@ -72,6 +74,7 @@ class ServingCore(Generic[R]):
         self.has_backlog: Callable[[], bool] = lambda: False  # of input that will delay batches
         self.is_replaying = False  # the caller sets this while batches need little CPU time
         self.stable_cameras: tuple[int, ...] = ()  # those that a second model answers
+        self.reserves_second_pass = False  # otherwise that model runs only in spare time
         self.is_lazy = False
         # Admitted, and too late even for an idle device at full speed. The caller removes them.
         self.expired: list[R] = []
@@ -146,7 +149,7 @@ class ServingCore(Generic[R]):
         route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
         camera = route if camera is None else camera
         second_pass_s = 0.0
-        if (stable := self.stable_cameras) and plan.batches:
+        if self.reserves_second_pass and (stable := self.stable_cameras) and plan.batches:
             last = plan.batches[-1]
             if last.entries and not last.second_pass_s:
                 is_other_model = (camera in stable) != (last.entries[0].camera in stable)
@@ -299,7 +302,8 @@ class ServingCore(Generic[R]):
         is_in_line = len(plan.batches) > 1 and not self.is_replaying
         self._started_at_s = self._free_at_s if is_in_line else start_s
         if self.stable_cameras and plan.batches:
-            plan.separate_cameras(self.stable_cameras, start_s)
+            may_divide = self.reserves_second_pass or self.utilization <= _TWO_MODEL_UTILIZATION_MAX
+            plan.separate_cameras(self.stable_cameras, may_divide, start_s)
         self._running = batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
         self._needs_probe, self._stalled_s = False, 0.0
         if batch.is_reservation:  # it cannot be replayed

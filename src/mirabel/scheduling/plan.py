@@ -34,7 +34,7 @@ class Batch(msgspec.Struct, Generic[R], gc=False):
     start_s: float = math.inf  # once it has started; in the past, if the device is replayed
     is_stable: bool = False  # all of its requests are for the second model
     second_pass_s: float = 0.0  # the part of `decode_s` that is reserved to run two models
-    is_mixed: bool = False  # only some are, and after a delay there is no time to run them apart
+    is_mixed: bool = False  # only some are, and there is no time to run them apart
     is_reservation: bool = False  # the caller uses the device for up to `decode_s`
 
 
@@ -82,14 +82,16 @@ class Plan(Generic[R]):
             slack_s = min(slack_s, batch.due_s - start_s)
         return slack_s
 
-    def separate_cameras(self, cameras: tuple[int, ...], start_s: float) -> None:
+    def separate_cameras(self, cameras: tuple[int, ...], may_divide: bool, start_s: float) -> None:
         """Run the first batch's requests of a second model's `cameras` first."""
         first, *later = self.batches
         count = sum([entry.camera in cameras for entry in first.entries])
         first.is_stable = count == len(first.entries)
         first.is_mixed = 0 < count < len(first.entries)
-        if first.is_mixed and (
-            first.second_pass_s or self.compute_slack(start_s) > self._latency.overhead_s
+        if (
+            may_divide
+            and first.is_mixed
+            and (first.second_pass_s or self.compute_slack(start_s) > self._latency.overhead_s)
         ):
             stable, others = Batch[R]([], is_stable=True), Batch[R]([], is_closed=True)
             for entry in first.entries:

@@ -36,7 +36,10 @@ def read_versions_around_swap(server):
     return [client.read_reply().document["model_version"] for _ in range(2)]
 
 
-def test_versions_do_not_fall_when_the_stable_model_answers_a_later_request_first(tmp_path):
+def test_versions_do_not_fall_when_the_stable_model_answers_a_later_request_first(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("mirabel.scheduling.core._TWO_MODEL_UTILIZATION_MAX", float("inf"))
     with run_metered_server(tmp_path) as server:
         announce_variant(server, (1,))
         wait_until(lambda: server.shared_state.list_swaps()[-1].variant == 1)

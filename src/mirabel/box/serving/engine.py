@@ -87,6 +87,8 @@ class InferenceEngine:
             previous, loaded = self.loaded, self.next_loaded
             self.loaded, self.next_loaded, self.is_swap_overdue = loaded, None, False
             self.core.stable_cameras = loaded.stable_cameras
+            # Scales fit one camera's statistics. A whole model's variant hardly harms the others.
+            self.core.reserves_second_pass = loaded.model.trains_scales
             if previous and previous.prepared is loaded.prepared:
                 return  # only the stable model's cameras have changed
             task_count = loaded.model.task_count

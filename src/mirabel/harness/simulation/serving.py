@@ -48,6 +48,7 @@ class ServingTrace:
             Meter(conditions.budget_units_per_s, scenario.compute.costs, settings.serving_share),
             self._get_resume_time if self._shortages else None,
         )
+        self._server.core.reserves_second_pass = context.model.trains_scales
 
         # By tick of the box's agent. The first is at 0 and the last is after the scenario's end.
         interval_s = get_tick_interval_s(scenario.round_period_s)
