@@ -53,6 +53,10 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     drift_scores: tuple[Annotated[int, msgspec.Meta(ge=0, le=int(SCORE_MAX))], ...] = ()
     label_fractions: tuple[Fraction, ...] = ()  # as in `TaskGuidance`
     variant_task_indices: tuple[Count, ...] = ()  # the tasks for which the box needs its variant
+    unlabelled_count: Count = 0  # the frames without a label that the update learned from
+    # Of the frames that it learned from, if they have drifted; see `learning.variants.signatures`.
+    signature: Annotated[bytes, msgspec.Meta(max_length=256)] = b""
+    is_late: bool = False  # its labels are for a drift that has ended on this box
 
     @property
     def is_novel(self) -> bool:
