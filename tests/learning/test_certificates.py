@@ -19,6 +19,7 @@ from mirabel.learning.model.backbone import CERTIFICATE, INT8_RANGES
 from mirabel.learning.model.base_weights import split_model
 from mirabel.learning.model.model import Model
 from mirabel.learning.runtime import torch_scales
+from mirabel.learning.runtime.certificates import read_certificate
 from mirabel.learning.runtime.int8_names import match_activations
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
 from mirabel.learning.training.gradients import expand_gradient
@@ -110,6 +111,15 @@ def test_a_graph_of_other_code_or_a_damaged_one_is_replaced(certified, is_damage
     )
     assert prepared.runtime == "onnxruntime"
     np.testing.assert_allclose(prepared.compute_features(FRAMES.inputs), expected, atol=1e-5)
+
+
+def test_no_flipped_bit_gives_another_certificate(certified):
+    shape, content = certified[0].spec.input_shape, certified[1][CERTIFICATE]
+    expected = read_certificate({CERTIFICATE: content}, shape)
+    for index in range(len(content)):
+        damaged = content.copy()
+        damaged[index] ^= 1 << index % 8
+        assert read_certificate({CERTIFICATE: damaged}, shape) in (None, expected)
 
 
 def brighten_rows(threshold):

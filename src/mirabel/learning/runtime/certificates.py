@@ -45,7 +45,8 @@ class Sessions(NamedTuple):
 
 
 def encode_certificate(certificate: Certificate) -> Array:
-    return np.frombuffer(zstandard.compress(msgspec.msgpack.encode(certificate)), np.uint8)
+    compressor = zstandard.ZstdCompressor(write_checksum=True)  # a probe can miss a damaged graph
+    return np.frombuffer(compressor.compress(msgspec.msgpack.encode(certificate)), np.uint8)
 
 
 def read_certificate(weights: Weights, input_shape: tuple[int, ...]) -> Certificate | None:
