@@ -1,6 +1,8 @@
+import io
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +17,7 @@ from mirabel.learning.fitting.initial_model import ModelSources, create_weights,
 from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.runtime.torch_export import report_export_errors
 from mirabel.learning.training.central import train_centrally
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "fashion_mnist"
@@ -240,3 +243,12 @@ def test_a_failed_export_prints_only_its_warning():
     command = [sys.executable, "-c", UNEXPORTABLE_PROGRAM]
     output = subprocess.check_output(command, stderr=subprocess.STDOUT)
     assert output == b"serving_with_pytorch\nlater\n"
+
+
+def test_an_export_leaves_the_standard_error_of_other_threads_alone(capsys, monkeypatch):
+    replacement = io.StringIO()
+    with ThreadPoolExecutor(1) as other_thread, report_export_errors():
+        other_thread.submit(lambda: sys.stderr.write("kept")).result()
+        other_thread.submit(monkeypatch.setattr, sys, "stderr", replacement).result()
+    assert sys.stderr is replacement
+    assert capsys.readouterr().err == "kept"

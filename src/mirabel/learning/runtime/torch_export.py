@@ -5,9 +5,9 @@ The capture runs on tensors without values, so it fails for a module whose contr
 
 import contextlib
 import functools
-import io
 import logging
 import operator
+import sys
 import threading
 import warnings
 from collections.abc import Iterator
@@ -59,7 +59,7 @@ def report_export_errors() -> Iterator[None]:
         level = logger.level
         logger.setLevel(logging.CRITICAL)
         try:
-            with contextlib.redirect_stderr(io.StringIO()):
+            with _StderrFilter():
                 yield
         except UnsupportedModuleError:
             raise
@@ -95,6 +95,26 @@ def get_features_node(program: Any) -> Any:
     )
     (node,) = (node for spec, node in outputs if spec.kind == OutputKind.USER_OUTPUT)
     return node
+
+
+class _StderrFilter:
+    """Discards what the entering thread writes. `redirect_stderr` would affect every thread."""
+
+    def __enter__(self) -> None:
+        self._stream = sys.stderr
+        self._thread_id: int | None = threading.get_ident()
+        sys.stderr = self
+
+    def __exit__(self, *_exception: object) -> None:
+        self._thread_id = None
+        if sys.stderr is self:  # another thread may have replaced it
+            sys.stderr = self._stream
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    def write(self, text: str) -> int:
+        return len(text) if threading.get_ident() == self._thread_id else self._stream.write(text)
 
 
 class _AliasGuard(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
