@@ -1,7 +1,10 @@
 """The store's protocol in the seeded simulation. The benchmark `simulate_store` runs more."""
 
+import asyncio
+
 import pytest
 
+from mirabel.coordinator.consensus.messages import Join, PeerError
 from tests.support.store_simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.support.store_simulation.schedules import SCHEDULES
 from tests.support.store_simulation.world import run_seed
@@ -26,6 +29,26 @@ def test_random_faults_lose_no_confirmed_write_and_writes_resume(seed, replica_c
     world = run_seed(seed, replica_count)
     assert world.violations == []
     assert world.counts["writes"] > 5
+
+
+def test_replica_joins_although_the_copy_takes_longer_than_the_first_timeout():
+    async def restart_behind_slow_link(world):
+        machine = world.machines["r0"]
+        send_request = machine.send_request
+
+        async def send_slowly(peer_id, request, reply_type, timeout_s):
+            reply = await send_request(peer_id, request, reply_type, timeout_s)
+            transfer_s = 12 if isinstance(request, Join) else 0
+            await asyncio.sleep(min(transfer_s, timeout_s))
+            if transfer_s > timeout_s:
+                raise PeerError(f"no reply within {timeout_s} s")
+            return reply
+
+        machine.send_request = send_slowly
+        world.restart_replica(machine)
+        await world.wait_until_healthy()
+
+    assert run_seed(0, 3, restart_behind_slow_link).violations == []
 
 
 def test_a_seed_repeats_exactly():

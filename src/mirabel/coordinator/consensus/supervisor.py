@@ -263,9 +263,14 @@ class Supervisor:
         session = acceptor.session = environment.create_nonce()
         promise = acceptor.promise
         peer_url = format_peer_url(environment.own_id, session[:8], environment.etcd_address)
-        reply = await environment.peers.send_request(
-            sponsor_id, Join(session, peer_url), Install, self._stall_timeout_s
-        )
+        try:
+            reply = await environment.peers.send_request(
+                sponsor_id, Join(session, peer_url), Install, self._stall_timeout_s
+            )
+        except PeerError as error:
+            if "no reply within" in str(error):  # the copy may need longer on this link
+                self._extend_stall_timeout()
+            raise
         if acceptor.promise == promise:
             await self._install_state(reply)
             logger.info("etcd_member_added", extra={"peer": sponsor_id})
