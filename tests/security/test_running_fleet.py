@@ -112,7 +112,13 @@ async def test_no_route_changes_anything_without_the_right_credential(cluster, o
     for method, template in changes:
         action = "join" if "membership" in template else "freeze"
         path = template.format(
-            action=action, version=1, round=1, box_id="other-box", role="box", name="other-box"
+            action=action,
+            version=1,
+            round=1,
+            box_id="other-box",
+            role="box",
+            name="other-box",
+            value="on",
         )
         for credential in (None, forged_credential):
             assert send_request(cluster, 0, method, path, credential)[0] == 401, path
