@@ -19,6 +19,8 @@ LOG_KEY = b"log"
 WRITE_LEASE_KEY = b"write-lease"
 CANDIDATES_PREFIX = b"candidates/"
 CANDIDATE_TTL_S = 2
+# A new cluster's member first queries each peer, and waits 1 s for one that is doing the same.
+START_INTERVAL_S = 0.1
 
 
 def get_member_files(config: CoordinatorConfig) -> MemberFiles:
@@ -28,6 +30,7 @@ def get_member_files(config: CoordinatorConfig) -> MemberFiles:
 
 class EtcdLog:
     def __init__(self, config: CoordinatorConfig, settings: EtcdSettings, secret: bytes) -> None:
+        self._own_id = config.id
         self._files = get_member_files(config)
         self._process = EtcdProcess(config, settings, secret)
         self.gateway = create_gateway(config, settings, secret)
@@ -48,6 +51,9 @@ class EtcdLog:
             finally:
                 await asyncio.wait([deletion])
             self._lease_id = None  # the candidate's key holds the previous member's id
+            if cluster.is_new:
+                replica_ids = list(map(parse_replica_id, cluster.peer_urls))
+                await asyncio.sleep(START_INTERVAL_S * replica_ids.index(self._own_id))
             try:
                 await self._process.start(self._files, cluster)
                 while self._process.is_running:
