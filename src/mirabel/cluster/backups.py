@@ -62,7 +62,7 @@ _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTI
 # A clock before this Unix time (June 2025), or a day behind the backup's, has not been set.
 CLOCK_MIN_S = 1_750_000_000
 CLOCK_SKEW_MAX_S = 86_400
-UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica runs etcd on a copy of its files
+UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica may still be importing older files
 # A larger number is a Unix time in milliseconds, and would exceed every later restore's default.
 FIRST_VERSION_MAX = 10**12
 _SINGLE_IDENTITIES: tuple[tuple[Role, str], ...] = (
