@@ -14,7 +14,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator.consensus.acceptor import Acceptor
 from mirabel.coordinator.consensus.confirmed_store import ConfirmedStore
 from mirabel.coordinator.consensus.interfaces import Environment
-from mirabel.coordinator.consensus.messages import Confirm, Cursor, Vote
+from mirabel.coordinator.consensus.messages import Confirm, Cursor, PeerError, Vote
 from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.consensus.state import Generation, create_seed
 from mirabel.security.credentials import generate_secret
@@ -112,3 +112,10 @@ async def test_requests_to_a_paused_peer_do_not_delay_another_peers_confirmation
         finally:
             is_resumed.set()
             await votes
+
+
+async def test_request_after_the_close_is_a_peer_error(tmp_path):
+    async with serve_peers(tmp_path, AsyncMock()) as (client, peer):
+        await client.close()
+        with pytest.raises(PeerError, match="stopping"):
+            await client.send_request(peer.id, Confirm(STATE.position), Vote, 3)

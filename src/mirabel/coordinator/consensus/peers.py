@@ -124,6 +124,8 @@ class PeerClient:
         data = io.BytesIO(body) if len(body) > 1 << 20 else body
         url = f"{peer.url.rstrip('/')}{ROUTE_PREFIX}/{path}"
         session = self._confirm_session if path == "confirm" else self._session
+        if session.closed:
+            raise PeerError("this replica is stopping")
         try:
             async with (
                 asyncio.timeout(timeout_s),
