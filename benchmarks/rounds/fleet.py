@@ -87,11 +87,17 @@ class Fleet:
             "failed_on_every_replica": sum(map(bool, failure_counts)),
         }
 
-    def play_round(self, upload_leads_s, sends_reports=False, during_round=lambda ends_at: None):
+    def play_round(
+        self,
+        upload_leads_s,
+        sends_reports=False,
+        during_round=lambda ends_at: None,
+        after_round=lambda: None,
+    ):
         """Play one round, check it, and return its figures.
 
         Uploads start between the two `upload_leads_s` before the round's end, or are paced if that
-        is `None`. `during_round` may inject faults.
+        is `None`. `during_round` may inject faults, and `after_round` end them.
         """
         state = self.operator.resume_fleet()
         ends_at = time.monotonic() + state.remaining_s
@@ -103,6 +109,7 @@ class Fleet:
                 connection.send(order)
             during_round(ends_at)
             outcomes = [item for connection in self._connections for item in connection.recv()]
+        after_round()
         self.operator.freeze_fleet()
         manifest = self.operator.list_manifests(state.round - 1)[0]
         self._check_round(manifest, outcomes)
@@ -118,10 +125,10 @@ class Fleet:
         statuses = self.operator.get_statuses().values()
         return next(item.leader_id for item in statuses if getattr(item, "leader_id", None))
 
-    def kill_replica(self, replica_id):
+    def kill_replica(self, replica_id, signal_number=signal.SIGKILL):
         for pid in self.cluster.read_nodes().get_node(replica_id).pids:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+                os.kill(pid, signal_number)
 
     def _check_round(self, manifest, outcomes):
         """Every receipt is in the manifest, and the model holds each listed update exactly once."""
@@ -165,7 +172,7 @@ class Fleet:
 def summarize_outcomes(outcomes, ends_at):
     first_upload_at = min(item.upload_started_at for item in outcomes)
     receipts = [item for item in outcomes if item.refusal is None]
-    last_receipt_at = max(item.upload_ended_at for item in receipts)
+    last_upload_at = max(item.upload_ended_at for item in receipts)
     commit_at = min(item.commit_seen_at for item in outcomes)
     last_download_at = max(item.download_ended_at for item in outcomes)
     latencies_s = [item.upload_ended_at - item.upload_started_at for item in receipts]
@@ -173,12 +180,12 @@ def summarize_outcomes(outcomes, ends_at):
         "sent": len(outcomes),
         "receipts": len(receipts),
         "round_s": last_download_at - first_upload_at,
-        "uploads_s": last_receipt_at - first_upload_at,
-        "commit_after_uploads_s": commit_at - max(ends_at, last_receipt_at),
+        "uploads_s": last_upload_at - first_upload_at,
+        "commit_after_uploads_s": commit_at - max(ends_at, last_upload_at),
         "commit_after_end_s": commit_at - ends_at,
         "downloads_s": last_download_at - commit_at,
-        "receipt_p50_ms": round(1000 * np.median(latencies_s)),
-        "receipt_max_ms": round(1000 * max(latencies_s)),
+        "upload_p50_ms": round(1000 * np.median(latencies_s)),
+        "upload_max_ms": round(1000 * max(latencies_s)),
     }
     if report_latencies_s := [value for item in outcomes for value in item.report_latencies_s]:
         figures["reports"] = len(report_latencies_s)

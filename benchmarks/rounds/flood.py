@@ -2,7 +2,7 @@
 
     python -m benchmarks.rounds.flood --boxes 100 300 1000 3000 6000
 
-A round closes on a timer, so the flood is aimed to end inside the grace period, when the close
+A round closes on a timer, so the flood is aimed to end just after it, when the close
 follows the last upload at once. Two unreported rounds first measure the flood's length for that.
 """
 
@@ -10,7 +10,7 @@ from benchmarks.rounds.fleet import Traffic, run_fleet
 from benchmarks.rounds.measurement import create_parser, print_result
 from benchmarks.rounds.roofline import measure_roofline
 
-# The flood should outlast the round by this much. The grace period is 2 s.
+# The flood should outlast the round by this much.
 OVERRUN_S = 1.0
 
 

@@ -42,6 +42,7 @@ from mirabel.wire.client import (
 # model shows how often each update was summed. Compressed updates have no marker.
 MARKER = 0.01
 REPORT_INTERVAL_S = 10.0
+ANNOUNCEMENT_WINDOW_S = 1.0
 COMMIT_POLL_INTERVAL_S = 0.01
 ROUND_TIMEOUT_S = 300.0
 # Real boxes each have a kernel. These share one with the replicas, and 12 GB of unsent uploads
@@ -109,11 +110,13 @@ class SimulatedBox:
         self._upload_lead_s = 0.0
         self._planner = UploadPlanner(target.round_period_s)
 
-    async def send_report(self):
+    async def send_report(self, announced_round=0):
         self._sequence += 1
         counts = [(self._sequence * factor,) * self._task_count for factor in (60, 0, 3, 1, 0)]
         demand = DemandReport(1, self._sequence, self._sequence * REPORT_INTERVAL_S, *counts)
-        directive = await self.client.send_report(Report(self.id, demand, 1, 0.0, 0.0))
+        directive = await self.client.send_report(
+            Report(self.id, demand, 1, 0.0, 0.0, announced_round=announced_round)
+        )
         self._upload_lead_s = directive.upload_lead_s
         return directive
 
@@ -136,8 +139,12 @@ class SimulatedBox:
     async def play_round(self, order, commit):
         outcome = BoxOutcome(self.id, self._digest)
         reporting = (
-            asyncio.create_task(self._send_reports(outcome)) if order.sends_reports else None
+            asyncio.create_task(self._send_reports(order, outcome)) if order.sends_reports else None
         )
+        if not order.sends_reports:  # a real box has announced its update in an earlier report
+            await asyncio.sleep(self._random.uniform(0, ANNOUNCEMENT_WINDOW_S))
+            with contextlib.suppress(UnavailableError):
+                await self.send_report(order.round)
         await self._wait_for_upload_time(order)
         upload = Upload(order.round, self.id, order.base_version, self._digest, self._payload)
         outcome.upload_started_at = time.monotonic()
@@ -149,7 +156,16 @@ class SimulatedBox:
         outcome.upload_ended_at = time.monotonic()
         duration_s = outcome.upload_ended_at - outcome.upload_started_at
         self._planner.record_upload(len(self._payload), duration_s, completed=not outcome.refusal)
+        # Like a real box, it learns within a report interval that the replicas lost its update.
+        while not (await asyncio.wait([commit], timeout=REPORT_INTERVAL_S))[0]:
+            with contextlib.suppress(UnavailableError, RefusedError):
+                if (await self.client.read_upload_status(upload)).state in ("unknown", "partial"):
+                    await self.client.upload_update(upload, expected_s)
         pointer, outcome.commit_seen_at = await commit
+        try:
+            await self.client.wait_for_receipt(upload, COMMIT_POLL_INTERVAL_S)
+        except RefusedError as error:
+            outcome.refusal = error.code
         await self._download_model(pointer)
         outcome.download_ended_at = time.monotonic()
         if reporting:
@@ -166,12 +182,12 @@ class SimulatedBox:
                 return
             await asyncio.sleep(min(delay_s, REPORT_INTERVAL_S))
 
-    async def _send_reports(self, outcome):
+    async def _send_reports(self, order, outcome):
         await asyncio.sleep(self._random.uniform(0, REPORT_INTERVAL_S))
         while True:
             started_at = time.monotonic()
             try:
-                await self.send_report()
+                await self.send_report(order.round)
                 outcome.report_latencies_s.append(time.monotonic() - started_at)
             except UnavailableError:
                 outcome.failed_report_count += 1
@@ -216,7 +232,7 @@ async def wait_for_commit(box, order):
     await asyncio.sleep(order.ends_at - time.monotonic())
     while True:
         with contextlib.suppress(UnavailableError):
-            directive = await box.send_report()
+            directive = await box.send_report(order.round)
             if directive.round > order.round:
                 return directive.model, time.monotonic()
         await asyncio.sleep(COMMIT_POLL_INTERVAL_S)

@@ -4,16 +4,15 @@ import asyncio
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.box.shared_state import SharedState
 from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator import main
-from mirabel.coordinator.failovers import FailoverTracker
-from mirabel.coordinator.grace import Grace
 from mirabel.coordinator.node import Node
 from mirabel.scheduling.demand import TaskGuidance
-from mirabel.scheduling.upload_timing import get_grace_s
 from mirabel.wire.boxes import Report
+from tests.coordinator.api.test_uploads import start_upload
 from tests.support.coordinators import run_embedded_replicas
 from tests.support.waiting import wait_until_async
 
@@ -60,22 +59,34 @@ async def test_leader_and_follower_hear_each_other(tmp_path, monkeypatch, cut_li
             assert check_delivery() == (True, True)
 
 
-async def test_grace_waits_for_an_upload_on_a_replica_that_no_peer_can_call(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "cut_links",
+    [[(0, 2), (1, 2)], [(2, 0)], [(0, 2), (2, 0)]],
+    ids=["no peer can call it", "it cannot call the leader", "both ways"],
+)
+async def test_upload_on_a_replica_with_cut_links_counts(tmp_path, monkeypatch, cut_links):
     nodes = []
-    monkeypatch.setattr(main, "Node", lambda config: nodes.append(Node(config)) or nodes[-1])
-    monkeypatch.setattr(FailoverTracker, "record_failure", lambda _: None)  # the cut is old
+
+    def create_node(config):
+        nodes.append(node := Node(config))
+        node.membership.store.elect_leader = lambda _: asyncio.sleep(0, nodes[0].config.id)
+        return node
+
+    monkeypatch.setattr(main, "Node", create_node)
     with PortReservation() as ports:
-        async with run_embedded_replicas(tmp_path, 3):
-            closer, third, follower = nodes
-            states = [node.peers.states[follower.config.id] for node in (closer, third)]
+        async with run_embedded_replicas(tmp_path, 3, round_period_s=4.0) as (fleet, _, receiver):
+            states = [
+                nodes[source].peers.states[nodes[target].config.id] for source, target in cut_links
+            ]
             for state in states:
                 state.url = f"http://127.0.0.1:{ports.reserve_port()}"
             await wait_until_async(lambda: all(state.heartbeat is None for state in states))
-            await asyncio.sleep(1)
-            is_uploading = property(lambda ingest: ingest is follower.ingest)
-            monkeypatch.setattr(type(follower.ingest), "has_uploads_in_flight", is_uploading)
-            loop = asyncio.get_running_loop()
-            started_at = loop.time()
-            await Grace(closer).wait_for_uploads(1, lambda: False)
-            assert loop.time() - started_at >= get_grace_s(closer.config.fleet.round_period_s)
-            assert third.create_heartbeat().uploading_peer_ids == (follower.config.id,)
+            upload = fleet.create_upload("box-a")
+            report = Report("box-a", SharedState(fleet.model).read_demand(1), 1, 0.0, 0.0)
+            await fleet.create_client("box-a").send_report(replace(report, announced_round=1))
+            _, writer = await start_upload(receiver, upload, 100)
+            decision = asyncio.create_task(fleet.decide_round(1, waits_for_deadline=True))
+            await wait_until_async(lambda: nodes[0].replica.view.get_remaining_s() < -0.5)
+            writer.write(upload.payload[100:])
+            assert [item.box_id for item in (await decision).updates] == ["box-a"]
+            writer.close()

@@ -27,23 +27,6 @@ def test_emptied_replica_waits_for_a_dead_one_and_joins_when_it_returns(tmp_path
         wait_until(lambda: all(replica.get_waiting_reason() is None for replica in replicas))
 
 
-async def test_update_whose_every_copy_is_damaged_is_rejected_and_the_others_count(tmp_path):
-    async with run_embedded_replica(tmp_path) as replica:
-        uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(4)]
-        for upload in uploads:
-            await replica.send_upload(upload)
-        await replica.stop()
-        (path,) = (replica.config.data_dir / "uploads").glob("*.segment")
-        payload = bytes(uploads[0].payload)
-        path.write_bytes(path.read_bytes().replace(payload, bytes(len(payload))))
-        await replica.start()
-        manifest = await replica.decide_round(1)
-    assert manifest.status == "committed"
-    assert [item.box_id for item in manifest.updates] == ["box-1", "box-2", "box-3"]
-    rejections = [(item.box_id, item.reason) for item in manifest.rejected]
-    assert rejections == [("box-0", "every_copy_corrupt")]
-
-
 async def test_box_that_the_restoring_directory_has_no_record_of_is_refused(tmp_path):
     async with run_embedded_replica(tmp_path) as replica:
         operator = replica.operator

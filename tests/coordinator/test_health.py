@@ -17,6 +17,7 @@ from mirabel.coordinator.protocol import failures
 from mirabel.coordinator.protocol import replica as replica_module
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.storage import disk, monitored_disk
+from mirabel.coordinator.storage.spool import CompleteFile
 from tests.support.commands import invoke_command
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.waiting import wait_until_async
@@ -140,13 +141,21 @@ async def test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes(
 
         patch.setattr(PeerClient, "_post_frame", post_unless_leader)
 
-    def hang_after_fence(patch, replica):
+    def hang_after_listing(patch, replica):
         patch.setattr(ModelAggregator, "reduce_terms", lambda *_: None)
-        hang_disk(patch, replica.config.data_dir, released, ["read_blocks"])
+        hang_disk(patch, replica.config.data_dir, released, ["write_blocks"])
+        read_payload = CompleteFile.read_payload
 
-    def fail_sums(patch):
-        def reduce_or_fail(self, _):
-            if self._config.id == follower.config.id:  # its heartbeats show no fault
+        def read_when_released(file):
+            if file.path.is_relative_to(replica.config.data_dir):
+                released.wait(60)
+            return read_payload(file)
+
+        patch.setattr(CompleteFile, "read_payload", read_when_released)
+
+    def fail_sums(patch, replica):
+        def reduce_or_fail(self, *_):
+            if self._config.id == replica.config.id:  # its heartbeats show no disk fault
                 raise OSError(errno.ENOMEM, "Cannot allocate memory")
 
         patch.setattr(ModelAggregator, "reduce_terms", reduce_or_fail)
@@ -175,7 +184,8 @@ async def test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes(
         await commit_round(follower, urls, delay_gate)
         assert len(closers) == 1
         assert "intact copy" not in str([vars(record) for record in caplog.records])
-        await commit_round(follower, urls, lambda patch: hang_after_fence(patch, follower))
-        await commit_round(follower, urls, lambda patch: hang_after_fence(patch, leader))
-        await commit_round(follower, urls, fail_sums)
+        await commit_round(follower, urls, lambda patch: hang_after_listing(patch, follower))
+        await commit_round(follower, urls, lambda patch: hang_after_listing(patch, leader))
+        await commit_round(follower, urls, lambda patch: fail_sums(patch, follower))
+        await commit_round(follower, urls, lambda patch: fail_sums(patch, leader))
         await commit_round(follower, urls, block_outbound_calls)

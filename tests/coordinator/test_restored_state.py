@@ -283,7 +283,9 @@ async def test_update_may_name_a_version_from_a_restore_by_an_earlier_release(re
     record = TrainingRecord((100, 100), (10, 10), (0.5, 0.5), 10, base_version=2**53)
     payload = encode_update(replica.model, record, np.zeros(replica.model.parameter_count, "f4"))
     upload = replica.create_upload("box-a", payload=payload)
-    assert (await replica.send_upload(upload)).digest == upload.digest
+    await replica.send_upload(upload)
+    status = await replica.create_client(upload.box_id).read_upload_status(upload)
+    assert (status.state, status.digest) == ("stored", upload.digest)
 
 
 async def test_boxes_that_had_not_reported_before_the_backup_are_listed(replica, tmp_path):

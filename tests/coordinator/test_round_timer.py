@@ -1,4 +1,4 @@
-"""When a round is fenced, in virtual time."""
+"""When a round closes, in virtual time."""
 
 import asyncio
 import bisect
@@ -10,18 +10,28 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirabel.coordinator.failovers import FailoverTracker
+from mirabel.coordinator import node as node_module
+from mirabel.coordinator.closing_rule import UploadActivity, find_expected_model
 from mirabel.coordinator.health import is_close_overdue
 from mirabel.coordinator.heartbeat import Heartbeat
-from mirabel.coordinator.one_way_peers import OneWayPeers
+from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.round_timer import RoundTimer
+from mirabel.harness.checks.progress import RESUME_TIMEOUT_S
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
 from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
 
 PERIOD_S = 120.0
-NEVER = (math.inf, math.inf)
+NEVER, ALWAYS = (math.inf, math.inf), (-math.inf, math.inf)
+REPORT = Report("box", DemandReport(1, 1, 1.0, *[(0,)] * 5), 1, 0.0, 0.0, announced_round=1)
+
+
+@pytest.fixture(autouse=True)
+def use_virtual_time(monkeypatch):
+    monkeypatch.setattr(node_module, "time", SimpleNamespace(monotonic=get_time_s))
 
 
 def get_time_s():
@@ -35,96 +45,103 @@ def is_within(interval_s):
 
 @dataclass
 class ScheduledUploads:
-    """One replica's uploads, which are all in flight from `start_s`, and stored at `times_s`."""
+    """One replica's uploads, which all move bytes from `start_s`, and are held at `times_s`."""
 
     times_s: tuple = ()
     start_s: float = -math.inf
+    stall_s: float = math.inf  # no byte moves from then on
     backlog_s: tuple = NEVER
-    receiving_s: tuple = NEVER  # a peer forwards updates to it
     silence_s: tuple = NEVER  # the closer gets no heartbeat
-    calling_s: tuple = NEVER  # it calls the closer during `silence_s`, and `c` cannot call it
-    arriving_box_ids: tuple = ()  # while uploads are in flight
+    calling_s: tuple = NEVER  # it calls the closer during `silence_s`
     worker_failure_s: float = math.inf
-    command_fence_s: float = math.inf
-    command_s: tuple = NEVER  # it runs a command that will skip the round
-    disk_fault: str | None = None
+    variant: int = 0
+    is_announced: bool = True
 
     @property
-    def fenced_round(self):
-        return int(get_time_s() >= self.command_fence_s)
+    def held_count(self):
+        return bisect.bisect(self.times_s, get_time_s())
 
-    def list_entries(self, round_number):
-        return range(bisect.bisect(self.times_s, get_time_s()))
+    def get_idle_s(self):
+        now_s = get_time_s()
+        if now_s >= self.start_s and self.held_count < len(self.times_s):
+            return max(now_s - self.stall_s, 0.0)
+        return now_s - self.times_s[self.held_count - 1] if self.held_count else math.inf
 
-    @property
-    def has_uploads_in_flight(self):
-        return get_time_s() >= self.start_s and len(self.list_entries(1)) < len(self.times_s)
 
+class ScheduledNode(Node):
+    """The closer `a` of three replicas. The metadata store has no leader during `election_s`.
 
-class ScheduledNode:
-    """The closer `a` of three replicas. The metadata store has no leader during `election_s`."""
+    No replica is ready during `outage_s`, and their metadata faults clear 1 s after it.
+    """
 
-    waiting_reason = None
     leader_id = "a"
 
-    def __init__(self, election_s=NEVER, read_timeout_s=1.0, **schedules):
+    def __init__(self, election_s=NEVER, outage_s=NEVER, is_early=False, **schedules):
         self._schedules = dict.fromkeys("abc", ScheduledUploads()) | schedules
-        self._election_s, self._read_timeout_s = election_s, read_timeout_s
+        self._election_s, self._outage_s = election_s, outage_s
         self.is_closed = asyncio.Event()
         self.config = SimpleNamespace(id="a", fleet=SimpleNamespace(round_period_s=PERIOD_S))
-        self.ingest = self._schedules["a"]
-        self.failovers = FailoverTracker("a")
         self.close_failures = FailureTracker()
-        self.one_way_peers = OneWayPeers()
-        self.replica = SimpleNamespace(
-            view=HeadView(), uploads=self.ingest, rounds=self, count_receipts=self.count_receipts
-        )
-        states = {key: SimpleNamespace(heartbeat=None, answered_at=-math.inf) for key in "bc"}
-        self.peers = SimpleNamespace(states=states)
+        self.replica = SimpleNamespace(view=HeadView(), uploads=self, rounds=self)
+        self.peers = SimpleNamespace(states={key: SimpleNamespace(heartbeat=None) for key in "bc"})
+        self._box_ids = {
+            key: [f"{key}{index}" for index in range(len(item.times_s))]
+            for key, item in self._schedules.items()
+        }
+        records = {
+            box_id: SimpleNamespace(report=replace(REPORT, serving_variant=item.variant))
+            for key, item in self._schedules.items()
+            for box_id in self._box_ids[key] * item.is_announced
+        }
+        self.monitor = SimpleNamespace(telemetry=SimpleNamespace(boxes=records))
+        self.is_closing = self.is_awaiting_uploads = False
+        self._early_round, self._accepting_ids, self._heartbeat_requests = int(is_early), set(), {}
+        self._observed_at = self._failed_at = -math.inf
 
-    async def count_receipts(self, round_number):
+    @property
+    def waiting_reason(self):
+        return "no majority" if is_within(self._outage_s) else None
+
+    def get_uploads(self, round_number):
+        items = self._schedules.items()
+        return {key: () for name, item in items for key in self._box_ids[name][: item.held_count]}
+
+    async def close_round(self, head, timeout_s):
         if is_within(self._election_s):
-            await asyncio.sleep(
-                min(self._read_timeout_s, self._election_s[1] - get_time_s() + 0.01)
-            )
-        if is_within(self._election_s):
+            await asyncio.sleep(1)
             raise UnavailableError("the metadata store has no leader")
-        return sum(len(item.list_entries(round_number)) for item in self._schedules.values())
-
-    async def close_round(self, head):
-        await self.count_receipts(head.round)
         self.is_closed.set()
 
-    def create_heartbeat(self, replica_id):
-        schedule = self._schedules[replica_id]
-        age_s = self.failovers.get_age_s() if replica_id == "a" else math.inf
-        if get_time_s() >= schedule.worker_failure_s:
-            age_s = get_time_s() - schedule.worker_failure_s
-        uploading_ids = {key for key, item in self._schedules.items() if item.has_uploads_in_flight}
-        uploading_ids -= {key for key, item in self._schedules.items() if item.calling_s != NEVER}
+    def create_heartbeat(self, replica_id="a"):
+        schedule, reason, now_s = self._schedules[replica_id], self.waiting_reason, get_time_s()
+        age_s = now_s + PERIOD_S - self._failed_at if replica_id == "a" else math.inf
+        if now_s >= schedule.worker_failure_s:
+            age_s = now_s - schedule.worker_failure_s
+        fault = "no leader" if is_within((self._outage_s[0], self._outage_s[1] + 1)) else None
+        # The closer sees the arrival of a copy, also from a replica that it cannot reach.
+        arrival_times_s = [
+            item.times_s[item.held_count - 1]
+            for item in self._schedules.values()
+            if item.held_count
+        ]
+        idle_s = min(schedule.get_idle_s(), now_s - max(arrival_times_s, default=-math.inf))
+        started_ids = self._box_ids[replica_id][schedule.held_count :] * (now_s >= schedule.start_s)
+        has_queue = is_within(schedule.backlog_s)
         return Heartbeat(
-            status=SimpleNamespace(ready=True, waiting_reason=None, fault=None),
+            status=SimpleNamespace(ready=reason is None, waiting_reason=reason, fault=fault),
             is_recovered=True,
             head=None,
-            remaining_s=0.0,
-            fenced_round=schedule.fenced_round,
-            command_fenced_round=schedule.fenced_round,
-            command_fence_age_s=get_time_s() - schedule.command_fence_s,
-            has_version_command=is_within(schedule.command_s),
-            disk_fault=schedule.disk_fault,
+            remaining_s=-now_s,
             is_closing=False,
-            has_uploads_in_flight=schedule.has_uploads_in_flight,
+            is_awaiting_uploads=self.is_awaiting_uploads and replica_id == "a",
             guidance=None,
-            has_upload_backlog=is_within(schedule.backlog_s),
-            is_receiving_updates=is_within(schedule.receiving_s),
-            uploading_peer_ids=() if replica_id == "a" else tuple(uploading_ids - {replica_id}),
-            failure_age_s=age_s,
-            arriving_box_ids=schedule.arriving_box_ids if schedule.has_uploads_in_flight else (),
+            uploads=UploadActivity(
+                started_box_ids=tuple(started_ids[:64]),
+                has_queue=has_queue,
+                idle_s=0.0 if has_queue else idle_s,
+                failure_age_s=age_s,
+            ),
         )
-
-    def collect_heartbeats(self):
-        peers = {key: state.heartbeat for key, state in self.peers.states.items()}
-        return {"a": self.create_heartbeat("a")} | peers
 
     async def exchange_heartbeats(self, peer_id):
         state = self.peers.states[peer_id]
@@ -133,21 +150,18 @@ class ScheduledNode:
             state.heartbeat = None
         else:
             state.heartbeat = self.create_heartbeat(peer_id)
-            state.answered_at = asyncio.get_running_loop().time()
-        return state.heartbeat
 
     async def send_heartbeats(self, peer_id):
         while True:
             await self.exchange_heartbeats(peer_id)
-            one_way_ids = self.one_way_peers.get_heartbeats()
-            self.failovers.observe_heartbeats(self.collect_heartbeats(), one_way_ids)
             await asyncio.sleep(0.25)
 
-    async def receive_heartbeats(self, peer_id):
+    async def observe_periodically(self):
         await asyncio.sleep(0.1)
         while True:
-            if is_within(self._schedules[peer_id].calling_s):
-                self.one_way_peers.record_request(peer_id, self.create_heartbeat(peer_id))
+            if is_within(self._schedules["b"].calling_s):
+                self._heartbeat_requests["b"] = (get_time_s(), self.create_heartbeat("b"))
+            self._observe_failures()
             await asyncio.sleep(0.25)
 
 
@@ -157,10 +171,9 @@ def measure_close_delay_s(node_type=ScheduledNode, **options):
         head = SimpleNamespace(sequence=1, round=1, frozen=False, remaining_s=PERIOD_S)
         node.replica.view.observe_head(head)
         coroutines = (RoundTimer(node).close_rounds(), *map(node.send_heartbeats, "bc"))
-        coroutines += (node.receive_heartbeats("b"),)
         async with asyncio.TaskGroup() as group:
-            tasks = list(map(group.create_task, coroutines))
-            await asyncio.wait_for(node.is_closed.wait(), 2 * PERIOD_S)
+            tasks = list(map(group.create_task, (*coroutines, node.observe_periodically())))
+            await asyncio.wait_for(node.is_closed.wait(), 5 * PERIOD_S)
             for task in tasks:
                 task.cancel()
         return get_time_s()
@@ -169,78 +182,102 @@ def measure_close_delay_s(node_type=ScheduledNode, **options):
         return runner.run(run_timer())
 
 
+def approximate(expected_s):
+    return pytest.approx(expected_s + 0.15, abs=0.2)  # heartbeats are 0.25 s apart
+
+
 @pytest.mark.parametrize(
     ("times_s", "expected_s"),
     [
         pytest.param([-1] * 1000, 0, id="none in flight"),
-        pytest.param(np.linspace(-4, 11, 1000), 11, id="a backlog drains"),
-        pytest.param(np.linspace(-4, 100, 1000), 20, id="a backlog outlasts the limit"),
+        pytest.param(np.linspace(-4, 11, 1000), 11, id="a flood drains"),
+        pytest.param(np.linspace(-4, 150, 1000), 120, id="a flood outlasts the limit"),
         pytest.param([-1] * 1000 + list(range(1, 20)), 2, id="stragglers"),
-        pytest.param([math.inf], 2, id="only a silent upload"),
+        pytest.param([*np.linspace(-4, 5, 1000), 50], 6.9, id="a straggler after a flood"),
+        pytest.param([math.inf], 2, id="only an endless upload"),
     ],
 )
 @pytest.mark.parametrize("replica_id", ["a", "b"])
-def test_the_grace_lasts_while_it_gains_updates(times_s, expected_s, replica_id):
-    delay_s = measure_close_delay_s(**{replica_id: ScheduledUploads(times_s)})
-    assert delay_s == pytest.approx(expected_s, abs=0.1)
+@pytest.mark.parametrize("is_announced", [True, False])
+def test_round_waits_unless_nearly_all_have_arrived(times_s, expected_s, replica_id, is_announced):
+    uploads = ScheduledUploads(times_s, is_announced=is_announced)
+    assert measure_close_delay_s(**{replica_id: uploads}) == approximate(expected_s)
+
+
+def test_round_waits_for_a_small_variant():
+    variant = ScheduledUploads([-1] * 6 + [9] * 4, variant=1)
+    assert measure_close_delay_s(a=ScheduledUploads([-1] * 1000), b=variant) == approximate(9)
+
+
+def test_boxes_that_drop_out_delay_no_round():
+    dropouts = ScheduledUploads([math.inf] * 100, start_s=math.inf)
+    assert measure_close_delay_s(a=ScheduledUploads([-2.4] * 900), b=dropouts) == approximate(0)
+
+
+def test_round_stops_waiting_for_uploads_that_stall():
+    assert measure_close_delay_s(b=ScheduledUploads([math.inf] * 50, stall_s=5)) == approximate(7)
+
+
+def test_early_round_waits_one_grace_period_even_after_a_failure():
+    uploads = ScheduledUploads([9] * 50, variant=1, worker_failure_s=-1, backlog_s=ALWAYS)
+    assert measure_close_delay_s(b=uploads, is_early=True) == approximate(2)
+
+
+def test_round_with_two_slow_uploads_closes_within_15_s_of_its_end():
+    assert measure_close_delay_s(b=ScheduledUploads([20, 20])) <= RESUME_TIMEOUT_S
 
 
 @pytest.mark.parametrize("silence_s", [(-9, math.inf), (-5, math.inf), (-0.1, math.inf), (-4, -1)])
 def test_the_round_waits_for_the_boxes_of_a_silent_replica(silence_s):
     moved = ScheduledUploads([6.5] * 100, start_s=6)
-    assert 6.5 <= measure_close_delay_s(b=ScheduledUploads(silence_s=silence_s), c=moved) < 10
+    assert 6.5 <= measure_close_delay_s(b=ScheduledUploads(silence_s=silence_s), c=moved) < 7
 
 
 def test_the_round_waits_for_the_boxes_of_another_replicas_failed_worker():
     moved = ScheduledUploads([6.5] * 100, start_s=6, worker_failure_s=-2)
-    assert 6.5 <= measure_close_delay_s(b=moved) < 10
+    assert 6.5 <= measure_close_delay_s(b=moved) < 7
 
 
-@pytest.mark.parametrize(("stored_s", "expected_s"), [(13, 13), (math.inf, 20)])
+@pytest.mark.parametrize(("stored_s", "expected_s"), [(13, 13), (math.inf, 18.6)])
 def test_a_second_transfer_is_no_straggler(stored_s, expected_s):
     delay_s = measure_close_delay_s(
         a=ScheduledUploads([-1] * 1000 + [stored_s]), b=ScheduledUploads(silence_s=(-30, math.inf))
     )
-    assert delay_s == pytest.approx(expected_s, abs=0.1)
+    assert delay_s == approximate(expected_s)
 
 
-def test_a_replica_that_every_box_has_left_delays_no_round():
-    assert measure_close_delay_s(b=ScheduledUploads(silence_s=(-30, math.inf))) < 0.1
+@pytest.mark.parametrize("silence_s", [-30, -3])
+def test_a_failure_delays_no_round_that_has_every_update(silence_s):
+    uploads = ScheduledUploads([-4] * 10, silence_s=(silence_s, math.inf))
+    assert measure_close_delay_s(b=uploads) < 0.1
 
 
-@pytest.mark.parametrize("read_timeout_s", [1, 6])
-@pytest.mark.parametrize("start_s", [-1, 5], ids=["uploads wait", "boxes back off"])
-def test_an_election_does_not_use_up_the_grace(read_timeout_s, start_s):
-    uploads = ScheduledUploads(np.linspace(5.5, 7, 150), start_s)
-    assert (
-        7
-        <= measure_close_delay_s(a=uploads, election_s=(-1, 3), read_timeout_s=read_timeout_s)
-        < 12
-    )
+def test_an_election_drops_no_upload():
+    uploads = ScheduledUploads(np.linspace(5.5, 7, 150), -1)
+    assert measure_close_delay_s(a=uploads, election_s=(-1, 3)) == approximate(7)
 
 
-def test_a_stall_of_the_replicas_does_not_use_up_the_grace():
+def test_a_stall_of_the_replicas_drops_no_upload():
     uploads = ScheduledUploads(np.linspace(5, 7, 150), backlog_s=(-1, 5))
-    assert measure_close_delay_s(b=uploads) == pytest.approx(7, abs=0.1)
+    assert measure_close_delay_s(b=uploads) == approximate(7)
 
 
 def test_the_round_waits_for_a_replica_that_only_another_peer_reaches():
-    uploads = ScheduledUploads(np.linspace(-4, 5, 100), silence_s=(-math.inf, math.inf))
-    assert measure_close_delay_s(b=uploads) == pytest.approx(5, abs=0.1)
+    uploads = ScheduledUploads(np.linspace(-4, 5, 100), silence_s=ALWAYS)
+    assert measure_close_delay_s(b=uploads) == approximate(5)
 
 
 @pytest.mark.parametrize(
     ("options", "expected_s"),
     [
         pytest.param({}, 0, id="none in flight"),
-        pytest.param({"times_s": [1], "start_s": -0.1}, 1, id="it starts after the last request"),
+        pytest.param({"times_s": [1], "start_s": -0.2}, 1, id="it starts just before the end"),
         pytest.param({"times_s": range(40), "backlog_s": (-4, 39)}, 39, id="a backlog"),
-        pytest.param({"worker_failure_s": -1}, 8, id="a failed worker"),
+        pytest.param({"times_s": [8], "start_s": 7, "worker_failure_s": -1}, 8, id="a failure"),
     ],
 )
 def test_the_round_waits_for_a_replica_that_no_peer_can_call(options, expected_s):
-    always_s = (-math.inf, math.inf)
-    uploads = ScheduledUploads(silence_s=always_s, calling_s=always_s, **options)
+    uploads = ScheduledUploads(silence_s=ALWAYS, calling_s=ALWAYS, **options)
     assert expected_s <= measure_close_delay_s(b=uploads) < expected_s + 0.7
 
 
@@ -249,41 +286,30 @@ def test_the_round_waits_for_the_boxes_of_a_replica_that_dies_behind_a_one_way_c
         b=ScheduledUploads(silence_s=(-60, math.inf), calling_s=(-60, -4)),
         c=ScheduledUploads([6.5] * 100, start_s=6),
     )
-    assert 6.5 <= delay_s < 10
+    assert 6.5 <= delay_s < 7
 
 
 @pytest.mark.parametrize(
     ("times_s", "expected_s"),
     [
         pytest.param(np.linspace(-4, 25, 6000), 25, id="it drains in 25 s"),
-        pytest.param(np.linspace(-4, 55, 6000), 55, id="it drains in 55 s"),
-        pytest.param(np.linspace(-4, 100, 6000), 60, id="it outlasts the limit"),
-        pytest.param([-1, math.inf], 20, id="it is stuck"),
+        pytest.param(np.linspace(-4, 70, 6000), 70, id="it drains in 70 s"),
+        pytest.param([45] * 50, 45, id="all finish together"),
+        pytest.param([-1, math.inf], 120, id="it is stuck"),
     ],
 )
-def test_the_round_waits_longer_for_the_replicas_own_backlog(times_s, expected_s):
+def test_the_round_waits_for_the_replicas_own_backlog(times_s, expected_s):
     uploads = ScheduledUploads(times_s, backlog_s=(-4, times_s[-1]))
-    assert measure_close_delay_s(b=uploads) == pytest.approx(expected_s, abs=0.1)
+    assert measure_close_delay_s(b=uploads) == approximate(expected_s)
 
 
 @pytest.mark.parametrize(
-    ("times_s", "delay_s", "expected"), [((), 31, True), ([99], 59, False), ([99], 71, True)]
+    ("is_waiting", "delay_s", "expected"),
+    [(False, 31, True), (True, 119, False), (True, 151, True)],
 )
-def test_a_round_that_may_wait_for_a_backlog_is_not_overdue(times_s, delay_s, expected):
-    async def collect_heartbeats():
-        return ScheduledNode(a=ScheduledUploads(times_s)).collect_heartbeats()
-
-    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
-        assert is_close_overdue(runner.run(collect_heartbeats()), -delay_s) == expected
-
-
-@pytest.mark.parametrize(("stored_s", "expected_s"), [(45, 45), (math.inf, 60)])
-def test_backlog_that_moves_bytes_between_replicas_is_not_stuck(stored_s, expected_s):
-    delay_s = measure_close_delay_s(
-        b=ScheduledUploads([stored_s] * 50, backlog_s=(-4, stored_s)),
-        c=ScheduledUploads(receiving_s=(-4, stored_s)),
-    )
-    assert delay_s == pytest.approx(expected_s, abs=0.1)
+def test_a_round_that_waits_for_uploads_is_not_overdue(is_waiting, delay_s, expected):
+    heartbeat = SimpleNamespace(is_closing=False, is_awaiting_uploads=is_waiting)
+    assert is_close_overdue({"a": heartbeat}, -delay_s) == expected
 
 
 def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
@@ -292,87 +318,53 @@ def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
         b=ScheduledUploads(times_s, backlog_s=(-4, 24), silence_s=(23, math.inf)),
         c=ScheduledUploads([31.5] * 100, start_s=31),
     )
-    assert 31.5 <= delay_s < 35
-
-
-@pytest.mark.parametrize("fence_s", [-100, -1, 1], ids=["early", "at the end", "in the grace"])
-@pytest.mark.parametrize("replica_id", ["a", "b"])
-def test_round_that_a_command_fenced_closes_after_a_timeout(replica_id, fence_s):
-    uploads = ScheduledUploads([math.inf], command_fence_s=fence_s)
-    assert 25 <= measure_close_delay_s(**{replica_id: uploads}) - fence_s < 26
+    assert 31.5 <= delay_s < 32
 
 
 @pytest.mark.parametrize(
-    ("fence_s", "command_s", "disk_fault", "expected_s"),
+    ("held_count", "box_count", "stored_s", "expected_s"),
     [
-        pytest.param(-10, (5, 60), None, 60, id="a retry ends without a swap"),
-        pytest.param(-10, (5, math.inf), None, 90, id="a retry never ends"),
-        pytest.param(-10, (5, math.inf), "hung", 15, id="its replica has a disk fault"),
-        pytest.param(math.inf, (-10, 60), None, 0, id="no command has fenced the round"),
-    ],
-)
-def test_fenced_round_waits_for_a_running_command(
-    monkeypatch, fence_s, command_s, disk_fault, expected_s
-):
-    monkeypatch.setattr("mirabel.coordinator.round_timer.RUNNING_COMMAND_TIMEOUT_S", 100.0)
-    delay_s = measure_close_delay_s(
-        a=ScheduledUploads(command_fence_s=fence_s),
-        b=ScheduledUploads(command_s=command_s, disk_fault=disk_fault),
-    )
-    assert expected_s <= delay_s < expected_s + 1
-
-
-@pytest.mark.parametrize(
-    ("receipt_count", "box_count", "stored_s", "expected_s"),
-    [
-        pytest.param(0, 30, 16, 16, id="within the grace limit"),
-        pytest.param(0, 30, 45, 45, id="within the backlog limit"),
-        pytest.param(0, 30, math.inf, 60, id="beyond the backlog limit"),
-        pytest.param(7000, 64, 16, 16, id="truncated list"),
-        pytest.param(0, 1, 16, 2, id="one box on two replicas"),
+        pytest.param(0, 30, 16, 16, id="soon"),
+        pytest.param(0, 30, 45, 45, id="within the limit"),
+        pytest.param(0, 30, math.inf, 120, id="beyond the limit"),
         pytest.param(1000, 10, 16, 2, id="1% of the updates"),
     ],
 )
-def test_round_waits_for_bodies_that_share_a_link(receipt_count, box_count, stored_s, expected_s):
-    box_ids = tuple(f"box-{index}" for index in range(box_count))
-    uploads = ScheduledUploads([stored_s] * box_count, arriving_box_ids=box_ids)
-    delay_s = measure_close_delay_s(a=ScheduledUploads([-1] * receipt_count), b=uploads, c=uploads)
-    assert delay_s == pytest.approx(expected_s, abs=0.1)
-
-
-class NodeWithOutage(ScheduledNode):
-    """No replica is ready during `outage_s`, and their metadata faults clear 1 s after it."""
-
-    def __init__(self, outage_s, **options):
-        super().__init__(**options)
-        self._outage_s = outage_s
-
-    @property
-    def waiting_reason(self):
-        return "no majority" if is_within(self._outage_s) else None
-
-    def create_heartbeat(self, replica_id):
-        reason, (start_s, end_s) = self.waiting_reason, self._outage_s
-        fault = "no leader" if is_within((start_s, end_s + 1)) else None
-        return replace(
-            super().create_heartbeat(replica_id),
-            status=SimpleNamespace(ready=reason is None, waiting_reason=reason, fault=fault),
-            remaining_s=-get_time_s(),
-        )
+def test_round_waits_for_bodies_that_share_a_link(held_count, box_count, stored_s, expected_s):
+    uploads = ScheduledUploads([stored_s] * box_count)
+    delay_s = measure_close_delay_s(a=ScheduledUploads([-1] * held_count), b=uploads)
+    assert delay_s == approximate(expected_s)
 
 
 @pytest.mark.parametrize("start_s", [-8, -math.inf], ids=["partition", "restart"])
-@pytest.mark.parametrize("end_s", [10.1, 25.1])
+@pytest.mark.parametrize("end_s", [10.1, 25.1, 300.1])
 def test_round_waits_for_retries_after_a_quorum_returns(start_s, end_s):
     retries = ScheduledUploads([end_s + 6] * 6, start_s=end_s + 5)
-    delay_s = measure_close_delay_s(NodeWithOutage, outage_s=(start_s, end_s), b=retries)
-    assert 6 <= delay_s - end_s < 10
+    assert 6 <= measure_close_delay_s(outage_s=(start_s, end_s), b=retries) - end_s < 6.5
 
 
-def test_round_waits_for_retries_after_an_election_beyond_the_grace_limit():
-    assert 31 <= measure_close_delay_s(election_s=(-1, 25), read_timeout_s=6) < 35
+def test_repeated_failures_delay_a_round_only_to_the_limit():
+    class FailingNode(ScheduledNode):
+        def _observe_failures(self):
+            self._record_failure()
+            return super()._observe_failures()
+
+    missing = ScheduledUploads([math.inf], start_s=math.inf)
+    assert measure_close_delay_s(FailingNode, b=missing) == approximate(120)
 
 
-def test_repeated_failures_delay_a_round_only_to_the_backlog_limit(monkeypatch):
-    monkeypatch.setattr(FailoverTracker, "get_age_s", lambda self: 0.0)
-    assert measure_close_delay_s() == pytest.approx(60, abs=0.1)
+@pytest.mark.parametrize(
+    ("fields", "is_early", "is_expected"),
+    [
+        ({"announced_round": 5}, False, True),
+        ({"announced_round": 4}, False, True),
+        ({"announced_round": 3}, False, False),
+        ({"announced_round": 0, "upload_round": 4, "upload_result": "uploaded"}, False, False),
+        ({"announced_round": None, "upload_round": 4, "upload_result": "uploaded"}, False, True),
+        ({"announced_round": None, "upload_round": 5, "upload_result": "canary"}, False, False),
+        ({"announced_round": 5}, True, False),
+        ({"announced_round": 5, "serving_variant": 1}, True, True),
+    ],
+)
+def test_which_boxes_round_5_expects(fields, is_early, is_expected):
+    assert (find_expected_model(replace(REPORT, **fields), 5, is_early) is not None) == is_expected

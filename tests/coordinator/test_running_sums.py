@@ -7,10 +7,9 @@ import pytest
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
-from mirabel.coordinator.protocol.aggregator import RoundBase
-from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.aggregator import RoundBase, SumTerm
+from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails
-from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.exchange.variants import Variant, VariantTable
 from mirabel.learning.model.model import load_model
@@ -56,17 +55,17 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number
     base = RoundBase(1, VersionDetails(table), dict.fromkeys((0, 1), aggregator.initial_model))
 
     def sum_terms(terms):
-        items = ((payloads[term.box_id], term.coefficients[0]) for term in terms)
+        items = ((payloads[term.box_id], term.coefficient) for term in terms)
         return aggregator.sum_updates(Architecture(), items)
 
     read_count = 0
     for target in aggregator.plan_round(base, summaries).targets.values():
         terms = [
-            SumTerm(key, digests[key], (value,))
+            SumTerm(key, digests[key], value)
             for key, value in target.coefficients.items()
             if key in requested_ids
         ]
-        partial_sum, remaining = aggregator.reduce_terms(Sum(round_number, terms)) or (
+        partial_sum, remaining = aggregator.reduce_terms(round_number, terms) or (
             sum_terms([]),
             terms,
         )
@@ -136,10 +135,10 @@ def test_an_update_of_only_statistics_does_not_drown_the_others_in_rounding_erro
         summary = aggregator.summarize_update(architecture, payload)
         entry = UploadEntry(1, key, compute_digest(payload), len(payload), summary)
         aggregator.presum_update(architecture, entry, payload)
-    terms = [SumTerm(key, compute_digest(item), (1.0,)) for key, item in payloads.items()]
+    terms = [SumTerm(key, compute_digest(item), 1.0) for key, item in payloads.items()]
     zeros = aggregator.sum_updates(architecture, [])
-    partial_sum, remaining = aggregator.reduce_terms(Sum(1, terms)) or (zeros, terms)
-    items = [(payloads[term.box_id], term.coefficients[0]) for term in remaining]
+    partial_sum, remaining = aggregator.reduce_terms(1, terms) or (zeros, terms)
+    items = [(payloads[term.box_id], term.coefficient) for term in remaining]
     sums = [partial_sum, aggregator.sum_updates(architecture, items)]
     total = np.frombuffer(aggregator.add_sums(architecture, sums), np.float32)
     np.testing.assert_allclose(total, deltas.sum(axis=0), atol=1e-5)

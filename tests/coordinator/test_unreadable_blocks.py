@@ -1,40 +1,14 @@
 """A block that the device cannot read counts as damaged, and does not stop the replica."""
 
 import asyncio
-import contextlib
 import errno
 from pathlib import Path
-from random import Random
 
 import pytest
 
-from mirabel.common.files import compute_digest
 from mirabel.coordinator.consensus.membership import Membership
-from mirabel.coordinator.storage.buffers import BLOCK_BYTES
-from mirabel.coordinator.storage.segments import UploadEntry, encode_header, scan_segment
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
-from tests.support.protocol_simulation.disk import SimulatedDisk
 from tests.support.waiting import wait_until_async
-
-
-@pytest.mark.parametrize("block_index", range(6))
-def test_unreadable_block_of_a_segment_loses_only_its_own_upload(block_index):
-    disk, box_ids, chunks = SimulatedDisk(Random(0)), ["box-a", "box-b", "box-c"], []
-    for box_id in box_ids:
-        entry = UploadEntry(1, box_id, compute_digest(b"payload"), len(b"payload"), b"")
-        chunks += [encode_header("segment", entry), b"payload"]
-    disk.write_blocks("segment", 0, chunks)
-
-    def read_blocks(name, offset, size):
-        if offset <= block_index * BLOCK_BYTES < offset + size:
-            raise OSError(errno.EIO, "Input/output error")
-        return SimulatedDisk.read_blocks(disk, name, offset, size)
-
-    disk.read_blocks, uploads = read_blocks, []
-    with contextlib.suppress(OSError):
-        uploads = list(scan_segment(disk, "segment", 6 * BLOCK_BYTES))
-    del box_ids[block_index // 2]
-    assert [upload.entry.box_id for upload in uploads if upload] == box_ids
 
 
 @pytest.mark.cluster

@@ -41,6 +41,14 @@ def test_a_box_that_alarms_again_does_not_keep_older_alarms_in_the_window():
     assert list_round_ends(lambda index, now_s: now_s in times_s.get(index, ()))[0] == 120
 
 
+@pytest.mark.parametrize(("alarm_count", "expected_end_s"), [(299, 120), (300, 6)])
+def test_300_alarms_are_an_onset_in_any_fleet(alarm_count, expected_end_s):
+    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=120)
+    for index in reversed(range(50_000)):
+        rule.observe_alarm(f"box-{index}", index < alarm_count, 0)
+    assert rule.limit_round_end(120, 0) == expected_end_s
+
+
 def test_a_short_period_still_leaves_time_for_an_upload():
     rule = EarlyCommitRule(EarlyCommitSettings(), period_s=10)
     rule.observe_alarm("box-0", True, 0)

@@ -19,7 +19,7 @@ from mirabel.learning.model.model import load_model
 from mirabel.security.certificates import create_authority
 from mirabel.security.credentials import Identity, generate_secret, issue_credential
 from mirabel.security.tls import create_client_context
-from mirabel.wire.boxes import BASE_VERSION_HEADER, DIGEST_HEADER
+from mirabel.wire.boxes import BASE_VERSION_HEADER, DEFERRED_RECEIPT_HEADER, DIGEST_HEADER
 from tests.support.clusters import SMALL_SPEC, run_cluster
 
 pytestmark = pytest.mark.cluster
@@ -54,6 +54,7 @@ def upload_update(cluster, index, box_id, credential):
     # The body is small enough to be sent before a refusal closes the connection.
     body = create_random_update(load_model(SMALL_SPEC), seed=1, bits=4)
     headers = {DIGEST_HEADER: compute_digest(body), BASE_VERSION_HEADER: "1"}
+    headers[DEFERRED_RECEIPT_HEADER] = "1"
     path = f"/v1/rounds/1/updates/{box_id}"
     return send_request(cluster, index, "PUT", path, credential, body, headers)[0]
 
@@ -72,7 +73,7 @@ def test_box_uploads_only_as_itself(cluster, operator):
             cluster, index, "GET", "/v1/rounds/1/updates/other-box", operator_credential
         )
         assert json.loads(body)["state"] == "unknown"
-    assert upload_update(cluster, 0, "sender", credential) == 200
+    assert upload_update(cluster, 0, "sender", credential) == 202
 
 
 def test_revocation_applies_to_the_next_upload_on_every_replica(cluster, operator):
@@ -84,7 +85,7 @@ def test_revocation_applies_to_the_next_upload_on_every_replica(cluster, operato
         assert upload_update(cluster, index, box_id, credential) == 401
         new_credential = operator.enroll_box(box_id).credential
         assert upload_update(cluster, index, box_id, credential) == 401
-        assert upload_update(cluster, index, box_id, new_credential) == 200
+        assert upload_update(cluster, index, box_id, new_credential) == 202
 
 
 async def list_routes(cluster, tmp_path):

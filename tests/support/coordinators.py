@@ -11,15 +11,12 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.provisioning import provision_fleet
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.peers import (
     CLUSTER_HEADER,
-    create_peer_headers,
     format_cluster_id,
 )
 from mirabel.coordinator.main import serve_replica
-from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.exchange.updates import create_random_update
 from mirabel.learning.model.model import load_model
 from mirabel.security.credentials import Identity, issue_credential, read_secret
@@ -27,6 +24,7 @@ from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import BASE_VERSION_HEADER, DIGEST_HEADER
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 from tests.support.clusters import create_plan
+from tests.support.round_ends import shorten_round
 from tests.support.waiting import wait_until_async
 
 
@@ -76,24 +74,23 @@ class FleetAccess:
     async def decide_round(self, round_number, waits_for_deadline=False, timeout_s=20.0):
         """Resume the fleet until `round_number` is decided, and return its manifest.
 
-        A fenced round is due at once. So the period can be long, and the next round stays open
+        The round is ended early. So the period can be long, and the next round stays open
         however slow the machine is.
         """
         await asyncio.to_thread(self.operator.resume_fleet)
-        manifest = await self.fence_round(round_number, waits_for_deadline, timeout_s)
+        manifest = await self.end_round(round_number, waits_for_deadline, timeout_s)
         await asyncio.to_thread(self.operator.freeze_fleet)
         return manifest
 
-    async def fence_round(self, round_number, waits_for_deadline=False, timeout_s=20.0):
+    async def end_round(self, round_number, waits_for_deadline=False, timeout_s=20.0):
         """Like `decide_round`, for a running fleet: it sends no command."""
 
         async def read_manifests():
+            nonlocal is_due
+            is_due = is_due or await shorten_round(self, round_number)
             return await asyncio.to_thread(self.operator.list_manifests, round_number - 1)
 
-        if not waits_for_deadline:
-            frame = encode_frame_header(Fence(round_number, is_from_command=False))
-            headers = create_peer_headers(self.config, read_secret(self.config.secret_file))
-            await self.send_request("POST", CALL_PATH, headers=headers, data=frame)
+        is_due = waits_for_deadline
         return (await wait_until_async(read_manifests, timeout_s))[0]
 
     async def get_open_round(self):

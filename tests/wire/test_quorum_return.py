@@ -11,12 +11,12 @@ import msgspec
 import pytest
 
 from mirabel.common.backoff import generate_backoffs
-from mirabel.coordinator.grace import BOX_FAILOVER_S
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.wire.boxes import Directive, Health, ModelPointer, Receipt, Report
 from mirabel.wire.client import CoordinatorClient, UnavailableError, Upload
 from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
 
+BOX_FAILOVER_S = 8.0  # on a fast link; a round waits longer, for slow ones
 UPLOAD = Upload(1, "box", 1, "0" * 64, b"update")
 REPORT = Report("box", DemandReport(1, 1, 1.0, *[(0,)] * 5), 1, 0.0, 0.0)
 DIRECTIVE = Directive(1, 0.0, 1.0, False, ModelPointer(1, "0" * 64), TaskGuidance((1.0,), (1.0,)))

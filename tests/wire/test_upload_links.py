@@ -99,7 +99,9 @@ async def check_resumption(replica, timeout_s):
         yield link
         await asyncio.wait([task], timeout=30)
         assert task.done()
-        assert task.result().digest == upload.digest
+        assert task.result() is None
+        status = await replica.create_client(BOX_ID).read_upload_status(upload)
+        assert (status.state, status.digest) == ("stored", upload.digest)
         assert sum(link.sent_bytes) < 1.5 * len(upload.payload)
 
 
@@ -172,11 +174,11 @@ async def test_a_waiting_upload_sees_progress_without_a_probe(tmp_path, monkeypa
         byte_counts.add(connection.read_progress().transferred_bytes)
         return len(byte_counts) > 3
 
-    async def register_late(*_):
+    async def forward_late(*_):
         with contextlib.suppress(TimeoutError):
             await wait_until_async(has_progressed, 20)
 
-    monkeypatch.setattr(Replica, "register_receipt", register_late)
+    monkeypatch.setattr(Replica, "forward_upload", forward_late)
     async with run_embedded_replica(tmp_path, tls=True, worker_count=worker_count) as replica:
         client, upload = replica.create_client(BOX_ID), replica.create_upload(BOX_ID)
         await client.put_update(replica.urls[0], upload, 0, connection)

@@ -11,7 +11,7 @@ REPLICA_FILES = {
     "etcd database": "etcd*/*/member/snap/db",
     "metadata copy": "metadata*.copy",
     "second record": "progress*",
-    "uploads": "uploads/*.segment",
+    "uploads": "spool/*",
     "models": "blobs/*.model blobs/*.delta blobs/*.base",
     "metadata blobs": "blobs/*.catalog blobs/*.manifest blobs/*.details",
 }

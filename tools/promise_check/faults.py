@@ -140,7 +140,7 @@ class FaultSchedule:
         await wait_until(lambda: self._client.version > version, "a round commits")
 
     async def _wait_for_round_end(self, lead_s: float = 0.0) -> None:
-        """Return during the last uploads, or during the fence, the sum or the commit."""
+        """Return during the last uploads, or during the wait, the sum or the commit."""
         delay_s = self._client.round_end_s - lead_s - time.monotonic()
         await asyncio.sleep(delay_s + self._random.uniform(-0.1, 0.3))
 

@@ -170,7 +170,10 @@ class FleetClient:
     async def _upload_update(
         self, box_id: str, round_number: int, base_version: int, payload: bytes
     ) -> None:
-        """Send the same bytes to one or two replicas at once, until one reply is final."""
+        """Send the same bytes to one or two replicas at once, until one reply is final.
+
+        A 202 is not: the receipt answers an attempt after the commit.
+        """
         draw, digest = self._random, blake3.blake3(payload).hexdigest()
         if transfer := draw.choices((None, "slow", "cut", "corrupt"), (6, 1, 2, 1))[0]:
             upload = Upload(box_id, round_number, digest, time.monotonic(), transfer=transfer)
@@ -187,7 +190,7 @@ class FleetClient:
                     for url, upload in zip(urls, uploads, strict=True)
                 )
             )
-            if any(NO_REPLY < upload.status < 500 for upload in uploads):
+            if any(NO_REPLY < upload.status < 500 and upload.status != 202 for upload in uploads):
                 return
             await asyncio.sleep(min(0.05 * attempt, 0.3))
 
@@ -221,6 +224,8 @@ class FleetClient:
         url += f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
         headers = self._create_headers(upload.box_id)
         headers |= {"Mirabel-Digest": upload.digest, "Mirabel-Base-Version": str(base_version)}
+        if self._random.random() < 0.7:  # the others wait for the commit, as boxes of 0.4.0 do
+            headers["Mirabel-Deferred-Receipt"] = "1"
         if upload.transfer in ("slow", "cut"):
             headers["Content-Length"] = str(len(payload))
             body = self._generate_slow_body(url, upload, payload, offset)

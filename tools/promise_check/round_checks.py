@@ -162,8 +162,10 @@ def list_valid_rejections(history: History, manifest: Manifest, base: Export | N
 
 def check_receipts(history: History, exports: dict[int, Export], result: Result) -> None:
     manifests, receipts = history.get_manifests(), set()
-    open_rounds = list_lost_rounds(history) | {max(manifests, default=0) + 1}
+    lost_rounds = list_lost_rounds(history)
     for upload in history.uploads:
+        if upload.status == 202 and upload.transfer in ("cut", "corrupt"):
+            result.add_violation("P4 damaged_upload_accepted", repr(upload))
         if upload.status != 200:
             continue
         receipt = {"round": upload.round, "box_id": upload.box_id, "digest": upload.digest}
@@ -171,7 +173,7 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
         if upload.reply != receipt or upload.transfer in ("cut", "corrupt"):
             result.add_violation("P4 wrong_receipt", repr(upload))
         if (manifest := manifests.get(upload.round)) is None:
-            is_honoured = upload.round in open_rounds
+            is_honoured = upload.round in lost_rounds
         elif manifest["status"] == "committed":
             counted = [(item["box_id"], item["digest"]) for item in manifest["updates"]]
             is_honoured = (upload.box_id, upload.digest) in counted or (
@@ -186,9 +188,11 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
     result.figures["uploads"] = f"{len(receipts)} receipts; attempts by reply: {dict(statuses)}"
     transfers = Counter(f"{upload.transfer}={upload.status}" for upload in history.uploads)
     result.figures["transfers"] = f"by kind and status: {dict(sorted(transfers.items()))}"
-    slow = [item for item in history.uploads if item.transfer == "slow" and item.status == 200]
+    slow = [
+        item for item in history.uploads if item.transfer == "slow" and item.status in (200, 202)
+    ]
     spooled_count = sum(upload.was_spooled for upload in slow)
-    result.figures["spool"] = f"{spooled_count} of the {len(slow)} slow uploads with a receipt"
+    result.figures["spool"] = f"{spooled_count} of the {len(slow)} slow uploads that were accepted"
 
 
 def check_manifests(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -239,7 +243,8 @@ def check_credentials(history: History, exports: dict[int, Export], result: Resu
             # A replica may take 1 s to learn of a new credential. A revocation applies at once.
             start_s = command.finished_s + (name == "enroll")
             if (
-                (upload.box_id, upload.status) == (box_id, 200 if name == "revoke" else 401)
+                upload.box_id == box_id
+                and upload.status in ((200, 202) if name == "revoke" else (401,))
                 and start_s < upload.sent_s <= upload.received_s < end_s
                 and not command.exit_status
             ):

@@ -27,7 +27,7 @@ from mirabel.security.credentials import (
 GENERATIONS_PREFIX = "v1/generations/"
 REFRESH_PERIOD_S = 1.0
 CACHE_AGE_MAX_S = 5.0  # long enough for an election
-READ_INTERVAL_MIN_S = 0.02  # bounds the load on the store during an upload flood
+READ_INTERVAL_MIN_S = 0.02  # bounds the load on the store when many requests need a read
 # Release 0.1.0 drew generations at random up to this value, so those have no order.
 UNORDERED_GENERATION_MAX = 2**48
 _NO_QUORUM_MESSAGE = "cannot read credential revocations without a quorum"
@@ -159,6 +159,9 @@ class AccessControl:
                 self._revision = max(self._revision, entry.revision)
             self._loaded_at_s = started_s
             return True
+
+    def get_box_generation(self, box_id: str) -> int:
+        return self._generations.get(get_generation_key("box", box_id), 0)
 
     def _is_valid(self, identity: Identity) -> bool:
         key = get_generation_key(identity.role, identity.name)

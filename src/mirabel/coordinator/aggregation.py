@@ -11,12 +11,11 @@ import numpy as np
 from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.protocol.aggregator import RoundBase
-from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.aggregator import RoundBase, SumTerm
+from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.protocol.records import Architecture, Tasks
 from mirabel.coordinator.running_sums import RunningSums
-from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.aggregation.aggregation import sum_updates
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser, RoundPlan, RoundResult
 from mirabel.learning.datasets.datasets import read_dataset_for_model
@@ -182,19 +181,17 @@ class ModelAggregator:
         norms = (summary.norm, summary.statistics_norm)
         self._running_sums.add_update(entry.round, group, key, delta, score, norms)
 
-    def list_presummed(self, round_number: int) -> tuple[str, ...]:
-        sums = self._running_sums
-        return sums.list_box_ids() if sums.round == round_number else ()
-
     def release_presummed(self, round_number: int) -> None:
         self._running_sums.release_sums(round_number)
 
-    def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
-        coefficients = {(term.box_id, term.digest): term.coefficients[0] for term in request.terms}
-        if (reduction := self._running_sums.reduce_terms(request.round, coefficients)) is None:
+    def reduce_terms(
+        self, round_number: int, terms: Sequence[SumTerm]
+    ) -> tuple[Bytes, list[SumTerm]] | None:
+        coefficients = {(term.box_id, term.digest): term.coefficient for term in terms}
+        if (reduction := self._running_sums.reduce_terms(round_number, coefficients)) is None:
             return None
-        terms = [SumTerm(*key, (value,)) for key, value in reduction.coefficients.items()]
-        return reduction.partial_sum.view(np.uint8).data, terms
+        residuals = [SumTerm(*key, value) for key, value in reduction.coefficients.items()]
+        return reduction.partial_sum.view(np.uint8).data, residuals
 
     def add_sums(self, architecture: Architecture, partial_sums: Sequence[Bytes]) -> Bytes:
         total = np.zeros(self.get_model(*architecture).parameter_count, np.float32)

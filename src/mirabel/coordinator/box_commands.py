@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from mirabel.coordinator.access import AccessControl, get_generation_key
 from mirabel.coordinator.commands import Precondition
 from mirabel.coordinator.metadata import Entry, MetadataStore
+from mirabel.coordinator.protocol.revocations import read_revocation_marker
 from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry, BoxRegistry, BoxSnapshot
 
 Tags = Mapping[str, str | None]
@@ -80,6 +81,8 @@ class BoxCommands:
                 for (key, entry), value in zip(entries.items(), values, strict=True)
                 if key.startswith(REGISTRY_PREFIX) or value != entry.value
             }
+            if new.entry.revoked and new.generation != old.generation:
+                changes |= await read_revocation_marker(self._store)  # fails a close in progress
             revision = (
                 old.fleet_revision[1] if new == old else await self._store.swap_entries(changes)
             )

@@ -25,6 +25,7 @@ _REASONS = {
     "revoked": "its credential was revoked",
     "offline": "the box was offline when the round closed",
     "model_behind": "the box had not fetched the round's base version",
+    "late": "its update had not arrived at the close, so its labels count in its next one",
     "no_attempt": "its last report showed no attempt; it stopped, or had yet to report its result",
     # The results that boxes report.
     "no_compute": "serving left it too little compute to finish a training step",
@@ -68,18 +69,25 @@ def find_absences(
     base_version: int,
     uploader_ids: Collection[str],
     now_s: float,
+    upload_reasons: Mapping[str, str],
 ) -> Absences:
+    """`upload_reasons` says why each upload that the replicas have seen would not count."""
     records, reasons = telemetry.boxes, {}
-    for box_id in (records.keys() | entries.keys()) - set(uploader_ids):
+    for box_id in {*records, *entries, *upload_reasons} - set(uploader_ids):
         record = records.get(box_id)
+        result = record.upload_results.get(round_number) if record else None
         if box_id in entries and entries[box_id].revoked:
             reasons[box_id] = "revoked"
-        elif record is not None and round_number in record.upload_results:
-            reasons[box_id] = record.upload_results[round_number]
+        elif box_id in upload_reasons or result == "uploaded":
+            reasons[box_id] = upload_reasons.get(box_id, "late")
+        elif result is not None:
+            reasons[box_id] = result
         elif record is None or not telemetry.is_reporting(record, now_s):
             reasons[box_id] = "offline"
         elif record.report.serving_version < base_version:
             reasons[box_id] = "model_behind"
+        elif record.report.announced_round == round_number:
+            reasons[box_id] = "late"
         else:
             reasons[box_id] = "no_attempt"
     return group_by_reason(reasons)
@@ -91,7 +99,8 @@ def find_corrections(telemetry: FleetTelemetry, manifest: Manifest) -> Absences:
     for recorded, box_ids in manifest.absent.items():
         for box_id in records.keys() & box_ids:
             record = records[box_id]
-            if (result := record.upload_results.get(manifest.round, recorded)) != recorded:
+            result = record.upload_results.get(manifest.round, recorded)
+            if (result := "late" if result == "uploaded" else result) != recorded:
                 reasons[box_id] = result
     return group_by_reason(reasons)
 

@@ -6,16 +6,24 @@
 from collections.abc import Mapping
 
 from mirabel.coordinator.heartbeat import Heartbeat
-from mirabel.scheduling.upload_timing import BACKLOG_LIMIT_MAX_S
+from mirabel.scheduling.upload_timing import WAIT_LIMIT_MAX_S
 
 # A round that no replica is closing this long after its end is stuck, and so is a close that lasts
 # the second time. Every replica then tries to close it.
 UNCLOSED_DURATION_MAX_S = 30.0
 CLOSE_DURATION_MAX_S = 600.0
-# This replaces the first while uploads are in flight, since the closer may be waiting for them.
-UPLOADING_DURATION_MAX_S = BACKLOG_LIMIT_MAX_S + 10.0
+# This replaces the first while a closer waits for uploads.
+UPLOADING_DURATION_MAX_S = WAIT_LIMIT_MAX_S + UNCLOSED_DURATION_MAX_S
+# A box's request times out after 2 s, so a shorter pause than this moves no box.
+PAUSE_DURATION_MAX_S = 1.5
+# A replica that holds less than this fraction of another's updates would have to fetch the rest.
+HELD_FRACTION_MIN = 0.75
 
 Heartbeats = Mapping[str, Heartbeat | None]
+
+
+def accepts_uploads(heartbeat: Heartbeat) -> bool:
+    return heartbeat.status.ready and heartbeat.status.fault is None
 
 
 def find_blocked_reason(heartbeats: Heartbeats, own_id: str) -> str | None:
@@ -47,22 +55,24 @@ def find_blocked_reason(heartbeats: Heartbeats, own_id: str) -> str | None:
 def is_close_overdue(heartbeats: Heartbeats, remaining_s: float) -> bool:
     if _is_close_running(heartbeats):
         return -remaining_s > CLOSE_DURATION_MAX_S
-    is_uploading = any(item and item.has_uploads_in_flight for item in heartbeats.values())
+    is_uploading = any(item and item.is_awaiting_uploads for item in heartbeats.values())
     return -remaining_s > (UPLOADING_DURATION_MAX_S if is_uploading else UNCLOSED_DURATION_MAX_S)
 
 
 def select_closer(heartbeats: Heartbeats, leader_id: str | None) -> str:
-    """Prefer a replica that is able to close, then one that is closing, then the leader.
+    """Prefer a replica that can close, then one that is closing, has the updates, or leads.
 
     A second close would be safe, but would halve the speed of both.
     """
+    held_count = max((item.uploads.held_count for item in heartbeats.values() if item), default=0)
 
-    def rank_replica(replica_id: str) -> tuple[bool, bool, bool, bool, str]:
+    def rank_replica(replica_id: str) -> tuple[bool, bool, bool, bool, bool, str]:
         heartbeat = heartbeats[replica_id]
         return (
             heartbeat is None or not heartbeat.status.ready,
             _find_closing_fault(heartbeat) is not None,
             heartbeat is None or not heartbeat.is_closing,
+            heartbeat is None or heartbeat.uploads.held_count < int(HELD_FRACTION_MIN * held_count),
             replica_id != leader_id,
             replica_id,
         )

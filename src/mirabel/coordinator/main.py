@@ -88,7 +88,6 @@ async def _run_tasks(node: Node) -> None:
     replica, membership = node.replica, node.membership
     started_at = asyncio.get_running_loop().time()
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(replica.uploads.write_groups())
         tasks.create_task(node.update_soft_state())
         tasks.create_task(restart_on_error(node.update_status_periodically))
         for peer_id in node.peers.states:
@@ -114,11 +113,9 @@ async def _run_tasks(node: Node) -> None:
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
         tasks.create_task(replica.watch_incarnation())
-        tasks.create_task(replica.find_lost_uploads())
         tasks.create_task(replica.prepare_gates())
         tasks.create_task(node.registry.refresh_periodically())
-        for disk in node.disks.values():
-            tasks.create_task(disk.probe_periodically())
+        tasks.create_task(node.disk.probe_periodically())
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
         tasks.create_task(restart_on_error(node.outdated_state.follow_commands))

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import time
+from collections.abc import Collection
 
 from aiohttp import hdrs, web
 from msgspec.structs import replace
@@ -15,17 +16,22 @@ from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.command_leases import CommandLeases
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.api.peer_client import HEARTBEAT_TIMEOUT_S, PeerClient
+from mirabel.coordinator.closing_rule import RoundProgress, find_expected_model
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
-from mirabel.coordinator.failovers import FailoverTracker, accepts_uploads
 from mirabel.coordinator.guidance import GuidanceService
-from mirabel.coordinator.health import Heartbeats, find_blocked_reason
+from mirabel.coordinator.health import (
+    PAUSE_DURATION_MAX_S,
+    Heartbeats,
+    accepts_uploads,
+    find_blocked_reason,
+)
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
-from mirabel.coordinator.one_way_peers import OneWayPeers
 from mirabel.coordinator.outdated_state import OutdatedState
+from mirabel.coordinator.protocol.commits import Absences
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
@@ -35,7 +41,7 @@ from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.coordinator.witness import WitnessCheck
-from mirabel.scheduling.upload_timing import get_backlog_limit_s
+from mirabel.scheduling.upload_timing import EARLY_ROUND_FRACTION
 from mirabel.security.credentials import Identity, Role, read_secret
 from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import FleetState, ReplicaStatus
@@ -53,15 +59,11 @@ class Node:
         self.membership = Membership(config)
         self.access = AccessControl(self.secret, self.membership.store, config.restore is not None)
         self.registry = BoxRegistry(self.membership.store)
-        self.disks = {
-            name: MonitoredDisk(
-                DirectoryDisk(config.data_dir / name, self.membership.progress.advance)
-            )
-            for name in ("uploads", "blobs")
-        }
-        self.failovers = FailoverTracker(config.id)
-        self.one_way_peers = OneWayPeers()
-        self.frontend = Frontend(config, self.failovers.record_failure)
+        self.disk = MonitoredDisk(
+            DirectoryDisk(config.data_dir / "blobs", self.membership.progress.advance)
+        )
+        self._spool = UploadSpool(config.data_dir / "spool")
+        self.frontend = Frontend(config, self._record_failure)
         self.peers = PeerClient(
             config, self.secret, self.frontend, self.get_disk_fault, self.membership.verify_cluster
         )
@@ -77,8 +79,7 @@ class Node:
         self.outdated_state = OutdatedState(
             self.replica, config.fleet.model.tasks, config.validation_file is not None
         )
-        spool = UploadSpool(config.data_dir / "spool")
-        self.ingest = Ingest(self.replica, self.aggregator, spool, self.frontend)
+        self.ingest = Ingest(self.replica, self.aggregator, self._spool, self.frontend)
         self.guidance = GuidanceService(
             config.fleet,
             self.aggregator.policy,
@@ -86,10 +87,13 @@ class Node:
             self.peers.states,
         )
         self.leader_id: str | None = None
-        self.is_closing = False
+        self.is_closing = self.is_awaiting_uploads = False
+        self._early_round = 0
+        self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
+        self._accepting_ids: set[str] = set()  # the replicas that took uploads at `_observed_at`
+        self._observed_at = self._failed_at = -math.inf
         self.command_leases = CommandLeases(self.secret)
-        self.version_command_count = 0  # running commands that will skip the open round
-        self._heartbeat_request_times_s: dict[str, float] = {}
+        self._heartbeat_requests: dict[str, tuple[float, Heartbeat]] = {}  # with their times
         self.close_failures = FailureTracker()
         self._blocked_reason: str | None = None
         self._warnings: tuple[str, ...] = ()
@@ -147,11 +151,57 @@ class Node:
             await self.authenticate(request, "operator", "viewer")
 
     def get_disk_fault(self) -> str | None:
-        return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)
+        return self.disk.get_fault()
 
     def collect_heartbeats(self) -> Heartbeats:
         peers = {peer_id: state.heartbeat for peer_id, state in self.peers.states.items()}
         return {self.config.id: self.create_heartbeat()} | peers
+
+    def get_progress(self) -> RoundProgress:
+        """Return what the closing rule needs to know about the open round."""
+        round_number = self.replica.view.get_head().round
+        heartbeats = self._observe_failures()
+        is_early = self._early_round == round_number
+        expected = {
+            box_id: model
+            for box_id, record in self.monitor.telemetry.boxes.items()
+            if (model := find_expected_model(record.report, round_number, is_early)) is not None
+        }
+        activities = [item.uploads for item in heartbeats.values()]
+        held_ids = self.replica.uploads.get_uploads(round_number).keys()
+        return RoundProgress(expected, held_ids, activities, is_early)
+
+    def _record_failure(self) -> None:
+        self._failed_at = asyncio.get_running_loop().time()
+
+    def _observe_failures(self) -> dict[str, Heartbeat]:
+        """Return the latest heartbeat, in either direction, of each replica that takes uploads."""
+        now, own_id = asyncio.get_running_loop().time(), self.config.id
+        latest = {
+            key: item
+            for key, (_, item) in self._heartbeat_requests.items()
+            if self._sends_heartbeats(key)
+        }
+        latest |= {key: item for key, item in self.collect_heartbeats().items() if item}
+        accepting = {key: item for key, item in latest.items() if accepts_uploads(item)}
+        was_paused = now - self._observed_at > PAUSE_DURATION_MAX_S
+        has_returned = own_id in accepting and (was_paused or own_id not in self._accepting_ids)
+        if has_returned or self._accepting_ids - accepting.keys():
+            self._record_failure()
+            if own_id in accepting:
+                accepting[own_id] = self.create_heartbeat()
+        self._accepting_ids, self._observed_at = set(accepting), now
+        return accepting
+
+    def _list_absences(
+        self, round_number: int, base_version: int, uploader_ids: Collection[str]
+    ) -> tuple[Absences, Absences]:
+        heartbeats = self._observe_failures().values()
+        reasons = {box_id: "late" for item in heartbeats for box_id in item.uploads.started_box_ids}
+        for box_id in self.replica.uploads.get_uploads(round_number):
+            is_valid = self.replica.find_valid_upload(round_number, box_id)
+            reasons[box_id] = "late" if is_valid else "revoked"
+        return self.monitor.list_absences(round_number, base_version, uploader_ids, reasons)
 
     def get_fleet_state(self) -> FleetState:
         view = self.replica.view
@@ -185,19 +235,15 @@ class Node:
         )
 
     def create_heartbeat(self) -> Heartbeat:
-        requests = self.one_way_peers.get_heartbeats()
         return Heartbeat(
             status=self.get_status(),
             is_recovered=self.replica.acceptor.ready,
             head=self.replica.view.head,
             remaining_s=self.replica.view.get_remaining_s(),
-            fenced_round=self.replica.uploads.fenced_round,
-            command_fenced_round=self.replica.acceptor.command_fenced_round,
-            command_fence_age_s=self.replica.acceptor.get_command_fence_age_s(),
-            has_version_command=self.version_command_count > 0
-            or self.command_leases.has_body_parts,
             is_closing=self.is_closing,
-            has_uploads_in_flight=self.ingest.has_uploads_in_flight,
+            uploads=self.ingest.describe_activity(self._failed_at),
+            is_awaiting_uploads=self.is_awaiting_uploads,
+            early_round=self._early_round,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,
             unreachable_ids=tuple(
                 key for key, state in self.peers.states.items() if state.heartbeat is None
@@ -207,25 +253,12 @@ class Node:
             missing_data=self.replica.base_failures.get_lasting_failure(),
             settings_checksums=self.guidance.mismatches.settings_checksums,
             cluster_id=format_cluster_id(self.config.cluster_suffix),
-            has_upload_backlog=self.ingest.has_backlog,
-            is_receiving_updates=self.ingest.is_receiving_from_peers,
-            arriving_box_ids=self.ingest.progress.list_arriving_box_ids(
-                self.replica.view.get_remaining_s()
-                + get_backlog_limit_s(self.config.fleet.round_period_s)
-            ),
-            uploading_peer_ids=tuple(
-                peer_id
-                for peer_id, state in self.peers.states.items()
-                if (last := state.heartbeat or requests.get(peer_id))
-                and last.has_uploads_in_flight
-                and accepts_uploads(last)
-            ),
-            failure_age_s=self.failovers.get_age_s(),
         )
 
     def observe_heartbeat(self, heartbeat: Heartbeat) -> None:
         if heartbeat.head is not None:
             self.replica.view.observe_head(heartbeat.head, heartbeat.remaining_s)
+            self._early_round = max(self._early_round, heartbeat.early_round)
         if heartbeat.guidance is not None and self.leader_id != self.config.id:
             self.guidance.guidance = heartbeat.guidance
         now_s = asyncio.get_running_loop().time()
@@ -241,9 +274,8 @@ class Node:
         """The reply also carries whatever a cut link keeps from the sender."""
         self.observe_heartbeat(heartbeat)
         reply, peer_id = self.create_heartbeat(), heartbeat.status.id
-        self._heartbeat_request_times_s[peer_id] = time.monotonic()
-        if peer_id in reply.unreachable_ids:
-            self.one_way_peers.record_request(peer_id, heartbeat)
+        if peer_id in self.peers.states:
+            self._heartbeat_requests[peer_id] = (time.monotonic(), heartbeat)
         leader_id = self.leader_id or ""
         hears_leader = leader_id not in reply.unreachable_ids or self._sends_heartbeats(leader_id)
         if hears_leader and leader_id in heartbeat.unreachable_ids:
@@ -251,7 +283,7 @@ class Node:
         return self._attach_reports(reply, peer_id) if peer_id in reply.unreachable_ids else reply
 
     def _sends_heartbeats(self, peer_id: str) -> bool:
-        request_time_s = self._heartbeat_request_times_s.get(peer_id, -math.inf)
+        request_time_s, _ = self._heartbeat_requests.get(peer_id, (-math.inf, None))
         return time.monotonic() - request_time_s < HEARTBEAT_TIMEOUT_S
 
     def _attach_reports(self, heartbeat: Heartbeat, peer_id: str) -> Heartbeat:
@@ -273,9 +305,12 @@ class Node:
         reply = await self.peers.exchange_heartbeats(peer_id, heartbeat)
         self.monitor.observe_replica(peer_id, reply.status if reply else None)
         if reply is not None:
-            self.one_way_peers.record_reply(peer_id)
             self.observe_heartbeat(reply)
         return reply
+
+    async def refresh_heartbeats(self) -> None:
+        peer_ids = [key for key, state in self.peers.states.items() if state.heartbeat]
+        await asyncio.gather(*map(self.exchange_heartbeats, peer_ids))
 
     async def send_heartbeats(self, peer_id: str) -> None:
         """Exchange heartbeats with one peer forever, and at once when the head changes."""
@@ -309,11 +344,20 @@ class Node:
             is_leader = self.leader_id == self.config.id
             self.guidance.advance_controller(is_leader)
             if is_leader and self.guidance.has_early_commits:
-                # Heartbeats spread the earlier deadline, since every replica keeps the earliest.
-                view = self.replica.view
-                remaining_s = self.guidance.limit_remaining_s(view.get_remaining_s())
-                view.observe_head(view.get_head(), remaining_s)
+                self._shorten_round()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _shorten_round(self) -> None:
+        """Heartbeats spread the earlier deadline, since every replica keeps the earliest."""
+        view = self.replica.view
+        head, remaining_s = view.get_head(), view.get_remaining_s()
+        limit_s = self.guidance.limit_remaining_s(remaining_s)
+        view.observe_head(head, limit_s)
+        if not head.frozen:
+            shortened_s = self._shortening[1] if self._shortening[0] == head.round else 0.0
+            self._shortening = (head.round, shortened_s + remaining_s - limit_s)
+            if self._shortening[1] > (1 - EARLY_ROUND_FRACTION) * self.config.fleet.round_period_s:
+                self._early_round = head.round
 
     async def update_status_periodically(self) -> None:
         while True:
@@ -323,7 +367,7 @@ class Node:
 
     def _update_health(self) -> None:
         heartbeats = self.collect_heartbeats()
-        self.failovers.observe_heartbeats(heartbeats, self.one_way_peers.get_heartbeats())
+        self._observe_failures()
         reason = find_blocked_reason(heartbeats, self.config.id)
         if reason and not self._blocked_reason and not self.replica.waiting_reason:
             logger.warning("rounds_blocked", extra={"reason": reason})
@@ -342,7 +386,7 @@ class Node:
         self.monitor.first_round = view.get_head().round
         while True:
             head = view.get_head()
-            self.ingest.spool.prune_rounds(head.round - 1)
+            self._spool.prune_rounds(head.round - 1)
             with contextlib.suppress(UnavailableError):
                 details = await self.replica.versions.read_details(head.current)
                 self.guidance.follow_model(head, details.architecture)
@@ -371,14 +415,17 @@ class Node:
             shares_small_steps=config.start_with_small_steps
             or self.aggregator.policy.variants.shares_small_steps,
         )
+        old_directory = config.data_dir / "uploads"
         environment = Environment(
-            upload_disk=self.disks["uploads"],
-            blob_disk=self.disks["blobs"],
+            write_payload=self._spool.write_payload,
+            old_upload_disk=DirectoryDisk(old_directory) if old_directory.exists() else None,
+            blob_disk=self.disk,
+            generations=self.access,
             peers=self.peers,
             metadata=self.membership.store,
             aggregator=self.aggregator,
             get_unix_time=time.time,
-            list_absences=self.monitor.list_absences,
+            list_absences=self._list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
         )
         return Replica(settings, environment)

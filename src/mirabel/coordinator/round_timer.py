@@ -1,36 +1,30 @@
-"""When a round closes, and which replica closes it. Only liveness depends on either."""
+"""Applies the closing rule, and chooses which replica closes. Only liveness depends on either."""
 
 import asyncio
 import logging
-import math
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError
-from mirabel.coordinator.grace import Grace
-from mirabel.coordinator.health import is_close_overdue, select_closer
+from mirabel.coordinator.closing_rule import ClosingRule
+from mirabel.coordinator.health import PAUSE_DURATION_MAX_S, is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
-from mirabel.wire.operator import LEASE_DURATION_S
+from mirabel.scheduling.upload_timing import get_grace_s, get_wait_limit_s
 
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 0.25
-RETRY_INTERVAL_S = 0.05
+POLL_INTERVAL_S = 0.05
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
 ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
-# A command has this long from its fence to its swap, or to the start of its retry. Its client
-# waits for a silent replica until the lease expires. Keep it below `UNCLOSED_DURATION_MAX_S`.
-COMMAND_SWAP_TIMEOUT_S = LEASE_DURATION_S + 10.0
-# This replaces it while the command or its retry runs. A client waits as long for a reply.
-RUNNING_COMMAND_TIMEOUT_S = 600.0
 
 
 class RoundTimer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._view = node.replica.view
-        self._grace = Grace(node)
+        self._period_s = node.config.fleet.round_period_s
 
     async def close_rounds(self) -> None:
         """Close each round when it is due, forever."""
@@ -42,37 +36,45 @@ class RoundTimer:
                 while self._view.head is head:
                     await self._view.wait_for_change(head, CHECK_INTERVAL_S)
                 closing.cancel()
+            self._node.is_awaiting_uploads = False
             self._node.close_failures.record_success()
 
     async def _close_when_due(self, head: Head) -> None:
+        node, loop = self._node, asyncio.get_running_loop()
         backoffs_s = generate_backoffs(*ERROR_BACKOFF_RANGE_S)
+        rule, waited_s, checked_at = ClosingRule(self._period_s), 0.0, loop.time()
+
+        def is_due() -> bool:
+            node.is_awaiting_uploads = False
+            if self._should_close():
+                node.is_awaiting_uploads = not rule.should_close(node.get_progress(), waited_s)
+                return not node.is_awaiting_uploads
+            return False
+
         while not head.frozen:
             remaining_s = self._view.get_remaining_s()
-            if remaining_s > 0 and not self._is_fenced(head):
+            elapsed_s, checked_at = loop.time() - checked_at, loop.time()
+            if remaining_s > 0:
                 await asyncio.sleep(min(remaining_s, CHECK_INTERVAL_S))
                 continue
-            while (delay_s := self._get_command_delay_s(head)) > 0:
-                await asyncio.sleep(max(delay_s, RETRY_INTERVAL_S))  # its swap cancels this task
-            if self._should_close():
-                await self._grace.wait_for_uploads(head.round, lambda: self._is_fenced(head))
-                if self._get_command_delay_s(head) > 0:
-                    continue
-                if self._should_close():  # the leader may have changed during the grace period
-                    if not self._is_fenced(head) and self._grace.should_wait_for_failover():
-                        await asyncio.sleep(RETRY_INTERVAL_S)
-                        continue
+            if node.waiting_reason is None:  # no box can upload during an outage or a pause
+                waited_s += min(elapsed_s, -remaining_s, PAUSE_DURATION_MAX_S)
+            if is_due():
+                await node.refresh_heartbeats()  # an upload may have begun since the last ones
+                if is_due():
                     try:
-                        await self._close_round(head)
+                        await self._close_round(head, waited_s)
                     except Exception as error:  # a close may stop anywhere, so nothing is corrupt
                         self._record_failure(head, error)
                         await asyncio.sleep(next(backoffs_s))
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def _close_round(self, head: Head) -> None:
+    async def _close_round(self, head: Head, waited_s: float) -> None:
         node = self._node
+        timeout_s = max(get_wait_limit_s(self._period_s) - waited_s, get_grace_s(self._period_s))
         node.is_closing = True
         try:
-            await node.replica.rounds.close_round(head)
+            await node.replica.rounds.close_round(head, timeout_s)
         except UnavailableError as error:
             self._record_failure(head, error)
         finally:
@@ -88,22 +90,6 @@ class RoundTimer:
                 extra={"round": head.round, "error": cause},
                 exc_info=None if is_expected else error,
             )
-
-    def _is_fenced(self, head: Head) -> bool:
-        """After an interrupted close the round takes no uploads, so it is due at once."""
-        heartbeats = (state.heartbeat for state in self._node.peers.states.values())
-        fenced_rounds = [heartbeat.fenced_round for heartbeat in heartbeats if heartbeat]
-        return max([self._node.replica.uploads.fenced_round, *fenced_rounds]) >= head.round
-
-    def _get_command_delay_s(self, head: Head) -> float:
-        """Return how long a close must wait for a command that is about to skip `head.round`."""
-        heartbeats = [item for item in self._node.collect_heartbeats().values() if item]
-        fenced = (item for item in heartbeats if item.command_fenced_round >= head.round)
-        age_s = min((item.command_fence_age_s for item in fenced), default=math.inf)
-        is_running = age_s < RUNNING_COMMAND_TIMEOUT_S and any(
-            item.has_version_command and not item.disk_fault for item in heartbeats
-        )
-        return max(COMMAND_SWAP_TIMEOUT_S - age_s, CHECK_INTERVAL_S if is_running else 0.0)
 
     def _should_close(self) -> bool:
         node = self._node

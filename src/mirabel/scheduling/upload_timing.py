@@ -9,7 +9,9 @@ from collections import deque
 from typing import NamedTuple
 
 GRACE_MAX_S = 2.0
-BACKLOG_LIMIT_MAX_S = 60.0
+WAIT_LIMIT_MAX_S = 120.0
+# A round that is shorter than this fraction of the period is an early commit.
+EARLY_ROUND_FRACTION = 0.75
 UNMEASURED_UPLINK_BYTES_PER_S = 125_000
 # Covers a link that is slower than it was in the last rounds, and one resumed transfer.
 TRANSFER_SAFETY_FACTOR = 1.5
@@ -36,18 +38,13 @@ def get_failover_s(round_period_s: float) -> float:
 
 
 def get_grace_s(round_period_s: float) -> float:
-    """Return how long after a round's end the coordinators wait for uploads that have begun."""
+    """Return how long an early or nearly complete round waits for its last updates."""
     return min(GRACE_MAX_S, round_period_s / 2)
 
 
-def get_grace_limit_s(round_period_s: float) -> float:
-    """Return how long after a round's end its grace may last while receipts keep being issued."""
-    return scale_to_period(round_period_s, 0.25, get_grace_s(round_period_s), 20.0)
-
-
-def get_backlog_limit_s(round_period_s: float) -> float:
-    """Like `get_grace_limit_s`, while uploads queue at the replicas and that queue is draining."""
-    return min(round_period_s / 2, BACKLOG_LIMIT_MAX_S)
+def get_wait_limit_s(round_period_s: float) -> float:
+    """Return the longest that coordinators with a quorum wait for updates after a round's end."""
+    return min(round_period_s, WAIT_LIMIT_MAX_S)
 
 
 class UploadPlanner:

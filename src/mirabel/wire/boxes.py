@@ -6,12 +6,15 @@ Every request carries `Authorization: Bearer <credential>`. Bodies are JSON unle
     GET  /v1/model                       ModelPointer, from a linearizable read
     GET  /v1/models/{digest}             a model file, or the base file that one names; Range
     GET  /v1/deltas/{digest}             bytes that rebuild model `digest` from its base; Range
-    PUT  /v1/rounds/{round}/updates/{box_id}    update bytes -> Receipt
+    PUT  /v1/rounds/{round}/updates/{box_id}    update bytes -> UploadStatus or Receipt
     GET  /v1/rounds/{round}/updates/{box_id}    UploadStatus
     GET  /v1/health                      Health; it needs no credential
 
-A PUT carries `DIGEST_HEADER` and `BASE_VERSION_HEADER`. To resume a cut transfer, read
-`UploadStatus.received_bytes` from the same replica and send the rest with `OFFSET_HEADER`.
+A PUT carries `DIGEST_HEADER` and `BASE_VERSION_HEADER`. It gets its `Receipt` only once its round
+is decided. With `DEFERRED_RECEIPT_HEADER` it gets 202 as soon as the replicas hold the box's
+update. The box then keeps it, sends it again if they lose it, and reads the verdict with a GET.
+To resume a cut transfer, read `UploadStatus.received_bytes` from the same replica and send the
+rest with `OFFSET_HEADER`.
 Failures carry an `ErrorReply`. After a 4xx status the same request will never succeed, except 416
 (wrong offset), 408, 429, and a 401 from a minority of the replicas. After those, a 5xx status or a
 timeout, retry the same bytes on any replica.
@@ -29,6 +32,7 @@ from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
 BASE_VERSION_HEADER = "Mirabel-Base-Version"
+DEFERRED_RECEIPT_HEADER = "Mirabel-Deferred-Receipt"
 OFFSET_HEADER = "Mirabel-Offset"
 INTERIM_REPLIES_HEADER = "Mirabel-Interim-Replies"  # a PUT with it gets 102 while it waits
 
@@ -97,6 +101,8 @@ class Report(Message, frozen=True, array_like=True):
         Annotated[tuple[EarlierModelCounts, ...], msgspec.Meta(max_length=16)] | None
     ) = None
     refuses_label_ids: bool = False  # in the last day, a label's id was not known to be unique
+    # The round for which the box expects to upload, or 0. A box of 0.4.0 announces nothing.
+    announced_round: NonNegativeInt | None = None
 
 
 class Directive(Message, frozen=True, array_like=True):
@@ -109,13 +115,13 @@ class Directive(Message, frozen=True, array_like=True):
     model: ModelPointer  # the open round's base
     guidance: TaskGuidance
     signature: Signature | None = None  # of `model`, if it is above the report's `witness_version`
-    lacks_update: bool = False  # the replicas have lost the box's update for this round
+    lacks_update: bool = False  # this replica holds no update of the box for this round
     # Always empty. Boxes of 0.4.0 decode this position of the array, so no other field may take it.
     freeze_ages_s: tuple[tuple[float, float], ...] = ()
 
 
 class Receipt(Message, frozen=True):
-    """A majority has fsynced the update, and the round's manifest will list this box once."""
+    """The round's manifest is durable on a majority, and lists this update once."""
 
     round: int
     box_id: Identifier

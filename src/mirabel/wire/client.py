@@ -20,6 +20,7 @@ from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
+    DEFERRED_RECEIPT_HEADER,
     DIGEST_HEADER,
     INTERIM_REPLIES_HEADER,
     OFFSET_HEADER,
@@ -57,9 +58,10 @@ RETURN_COUNT_MAX = 3
 # of the timeout, although the replica answers on another, is dead.
 DEAD_CONNECTION_TIMEOUT_FACTOR = 1.5
 # In an outage, an upload probes a majority of the replicas within this time, and so a member of any
-# quorum. A round waits only `BOX_FAILOVER_S` after a quorum's return.
+# quorum. A round waits only `FAILOVER_DURATION_S` after a quorum's return.
 MAJORITY_PROBE_DURATION_S = 5.0
 
+_SUCCESS_STATUSES = (HTTPStatus.OK, HTTPStatus.ACCEPTED, HTTPStatus.PARTIAL_CONTENT)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 
 
@@ -244,8 +246,10 @@ class CoordinatorClient:
 
         await self._try_replicas(download_rest)
 
-    async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt:
-        """Retry `upload` until it gets a receipt or a `RefusedError`. The caller sets a timeout.
+    async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt | None:
+        """Retry `upload` until it is accepted, or raise `RefusedError`. The caller sets a timeout.
+
+        Return `None` while the round is undecided: the replicas may still lose or omit the update.
 
         Once an attempt stalls or takes longer than `expected_s`, its replica's health is probed. If
         the probe fails, another replica gets an attempt too. The first one continues, since an
@@ -253,7 +257,7 @@ class CoordinatorClient:
         """
         self.upload_start_time_s = self._upload_progress_time_s = time.monotonic()
         self._upload_stall_s = 0.0
-        outcome: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
+        outcome: asyncio.Future[Receipt | None] = asyncio.get_running_loop().create_future()
         attempts = {url: _Attempt(url) for url in self.urls}
 
         async def run_attempt(attempt: _Attempt) -> None:
@@ -314,6 +318,20 @@ class CoordinatorClient:
                     attempt.task.cancel()
                     attempt.connection.abort()
 
+    async def wait_for_receipt(self, upload: Upload, interval_s: float) -> Receipt:
+        """Poll for an accepted update's verdict, and send it again if the replicas have lost it.
+
+        The agent does the same on its directives. Raise `RefusedError` if the manifest omits it.
+        """
+        while True:
+            with contextlib.suppress(UnavailableError):
+                status = await self.read_upload_status(upload)
+                if receipt := find_receipt(upload, status):
+                    return receipt
+                if status.state != "stored" and (receipt := await self.upload_update(upload)):
+                    return receipt
+            await asyncio.sleep(interval_s)
+
     def measure_upload_s(self) -> float:
         """Return the latest `upload_update`'s duration, without its stalls of over a timeout."""
         self._record_upload_progress()
@@ -327,12 +345,13 @@ class CoordinatorClient:
 
     async def put_update(
         self, url: str, upload: Upload, offset: int = 0, connection: UploadConnection | None = None
-    ) -> Receipt:
+    ) -> Receipt | None:
         """Make one attempt on the replica at `url`. The caller sets a timeout."""
         headers = {
             DIGEST_HEADER: upload.digest,
             BASE_VERSION_HEADER: str(upload.base_version),
             INTERIM_REPLIES_HEADER: "1",
+            DEFERRED_RECEIPT_HEADER: "1",
             "Content-Length": str(len(upload.payload) - offset),
         }
         if offset:
@@ -347,10 +366,15 @@ class CoordinatorClient:
                 data=UploadBody(memoryview(upload.payload)[offset:], connection),
                 middlewares=(_prevent_automatic_retry,),
             ) as response:
-                receipt = msgspec.json.decode(await _read_reply(response), type=Receipt)
+                content = await _read_reply(response)
+                is_deferred = response.status == HTTPStatus.ACCEPTED
+                receipt = None if is_deferred else msgspec.json.decode(content, type=Receipt)
+        except UnavailableError:
+            connection.abort()  # or the kernel would keep sending the rest of the body
+            raise
         finally:
             connection.detach_transport()
-        if receipt != Receipt(upload.round, upload.box_id, upload.digest):
+        if receipt not in (None, Receipt(upload.round, upload.box_id, upload.digest)):
             raise _ReplicaFailedError(f"{url} sent a receipt for another update: {receipt}")
         self._failure_count = 0
         return receipt
@@ -380,7 +404,7 @@ class CoordinatorClient:
                         return latest
         return current
 
-    async def _upload_to_replica(self, attempt: _Attempt, upload: Upload) -> Receipt:
+    async def _upload_to_replica(self, attempt: _Attempt, upload: Upload) -> Receipt | None:
         """Resume after each cut connection, for as long as the replica gains bytes."""
         if attempt.is_resumable:
             await self._advance_offset(attempt, upload)
@@ -418,7 +442,6 @@ class CoordinatorClient:
         # No timeout on the PUT itself can tell a queue from a hung replica or a dead connection.
         # A request on a second connection can.
         stall_timeout_s = self._base_timeout_s / 2
-        dead_timeout_s = DEAD_CONNECTION_TIMEOUT_FACTOR * self._link_timeout_s
         previous_counts = None
         while await self._wait_for_probe_time(attempt, stall_timeout_s, expected_s):
             if not (health := await self._check_health(attempt.url)):
@@ -428,6 +451,7 @@ class CoordinatorClient:
                 with contextlib.suppress(UnavailableError):
                     received_bytes = await self._read_received_bytes(attempt.url, upload)
                     counts = (attempt.connection.read_progress().transferred_bytes, received_bytes)
+            dead_timeout_s = DEAD_CONNECTION_TIMEOUT_FACTOR * self._link_timeout_s
             if progress.silence_s > dead_timeout_s or (counts and counts == previous_counts):
                 attempt.connection.abort()
             previous_counts = counts
@@ -469,7 +493,7 @@ class CoordinatorClient:
         with contextlib.suppress(RefusedError):
             status = await self._get(url + _get_upload_path(upload), UploadStatus)
             if status.digest == upload.digest and status.state != "partial":
-                return len(upload.payload)  # only the receipt was lost
+                return len(upload.payload)  # only the reply was lost
             if status.digest in (None, upload.digest):
                 return min(status.received_bytes, len(upload.payload))
         return 0
@@ -604,7 +628,7 @@ class CoordinatorClient:
                 allow_redirects=False,
                 **options,
             ) as response:
-                if response.status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
+                if response.status not in _SUCCESS_STATUSES:
                     raise await _read_error(response)
                 if timeout is None:  # a transfer may have waited for its turn
                     self._record_reply(time.monotonic() - start_time_s)
@@ -613,6 +637,11 @@ class CoordinatorClient:
             raise UnavailableError(f"{method} {url}: timeout") from None
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise UnavailableError(f"{method} {url}: {error!r}") from error
+
+
+def find_receipt(upload: Upload, status: UploadStatus) -> Receipt | None:
+    is_listed = status.state in ("counted", "rejected") and status.digest == upload.digest
+    return Receipt(upload.round, upload.box_id, upload.digest) if is_listed else None
 
 
 def _get_upload_path(upload: Upload) -> str:

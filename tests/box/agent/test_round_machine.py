@@ -92,7 +92,7 @@ def test_round_takes_one_update_whatever_the_trainer_sends_later(machine):
     assert machine.accept_checkpoint(create_checkpoint(key=RoundKey(4, 1)), 1.0) == []
     start_upload(machine)
     assert machine.accept_checkpoint(create_checkpoint(), 109.0) == []
-    assert machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0) == [(5, "uploaded", "digest")]
+    assert machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0) == [(5, "uploaded", "digest")]
     assert machine.accept_directive(create_directive(500.0), 110.0) == []
     assert machine.accept_checkpoint(create_checkpoint(), 111.0) == []
     assert machine.accept_directive(create_directive(120.0, 6), 122.0) == [QueryUpload(UPLOAD)]
@@ -103,16 +103,9 @@ def test_upload_is_suspended_in_an_outage_and_resumes_if_the_round_is_still_open
     assert machine.handle_timer(machine.wake_time_s) == [CancelUpload(UPLOAD)]
     machine.finish_upload(UPLOAD, UploadOutcome.UNREACHABLE, 16.0)
     assert machine.wake_time_s == math.inf
-    assert machine.accept_directive(create_directive(-80.0), 200.0) == []
     assert machine.accept_directive(create_directive(30.0, frozen=True), 210.0) == []
     (effect,) = machine.accept_directive(create_directive(30.0), 220.0)
     assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
-
-
-def test_upload_continues_for_as_long_as_the_coordinators_may_extend_the_grace(machine):
-    start_upload(machine)
-    assert machine.accept_directive(create_directive(-60.0), 180.0) == []
-    assert machine.handle_timer(183.0) == [CancelUpload(UPLOAD)]
 
 
 def test_next_round_cancels_the_upload_and_a_slow_link_moves_the_stop_time(machine):
@@ -141,7 +134,7 @@ def test_box_without_the_base_version_does_not_train_and_says_so_once(machine):
 
 def test_slow_upload_leaves_training_time_in_a_short_round(machine):
     start_upload(machine)
-    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 30.0)
+    machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 30.0)
     machine.accept_directive(create_directive(0.0), 120.0)
     machine.accept_directive(create_directive(23.0, 6), 121.0)
     machine.accept_status(UPLOAD, UploadStatus("counted", "digest"))
@@ -151,7 +144,7 @@ def test_slow_upload_leaves_training_time_in_a_short_round(machine):
 def test_update_of_a_round_that_a_restore_undid_uses_up_no_label(machine):
     machine.accept_checkpoint(create_checkpoint(), 108.0)
     machine.finish_store(UPLOAD, end_position=7)
-    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
+    machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
     assert machine.accept_directive(create_directive(120.0, 3, version=1000), 500.0) == []
     assert machine.used_position == 0
 
@@ -213,7 +206,7 @@ def test_a_box_with_an_alarm_has_shorter_margins_in_a_shortened_round(
     assert not machine.is_urgent
 
 
-@pytest.mark.parametrize(("heard_s", "expected_s"), [(110, 142), (139, 161), (175, 182)])
+@pytest.mark.parametrize(("heard_s", "expected_s"), [(110, 142), (139, 161), (175, 197)])
 def test_upload_continues_while_directives_show_its_round_still_open(machine, heard_s, expected_s):
     start_upload(machine)
     assert machine.accept_directive(create_directive(120.0 - heard_s), heard_s) == []
@@ -221,14 +214,32 @@ def test_upload_continues_while_directives_show_its_round_still_open(machine, he
     assert machine.handle_timer(expected_s) == [CancelUpload(UPLOAD)]
 
 
-def test_update_that_the_replicas_lost_is_sent_again_once(machine):
+def test_update_that_the_replicas_lost_is_sent_again_each_time(machine):
     start_upload(machine)
-    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
+    machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
     assert machine.accept_directive(create_directive(10.0), 110.0) == []
     directive = replace(create_directive(9.0), lacks_update=True)
     assert [effect.upload for effect in machine.accept_directive(directive, 111.0)] == [UPLOAD]
-    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
-    assert machine.accept_directive(directive, 112.0) == []
+    machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
+    assert [effect.is_repeat for effect in machine.accept_directive(directive, 112.0)] == [True]
+
+
+def test_box_announces_an_update_while_it_has_labels_or_an_undecided_update(machine):
+    machine.accept_directive(create_directive(120.0), 0.0)
+    assert [machine.get_announced_round(position) for position in (0, 1)] == [0, UPLOAD.round]
+    start_upload(machine)
+    machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
+    assert machine.get_announced_round(0) == UPLOAD.round
+
+
+def test_accepted_update_that_the_commit_omits_is_late_and_keeps_its_labels(machine):
+    start_upload(machine)
+    machine.finish_store(UPLOAD, end_position=7)
+    machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
+    assert machine.accept_status(UPLOAD, UploadStatus("absent")) == [
+        UploadResult(UPLOAD.round, "late")
+    ]
+    assert machine.used_position == 0
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -242,7 +253,8 @@ def test_stored_update_is_resent_to_a_round_that_is_open_after_its_end(machine, 
     (effect,) = machine.accept_directive(create_directive(-27.0), 147.0)
     assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
     assert machine.handle_timer(169.0) == [CancelUpload(UPLOAD)]
-    assert machine.accept_directive(create_directive(-61.0), 181.0) == []
+    machine.finish_upload(UPLOAD, UploadOutcome.UNREACHABLE, 22.0)
+    assert len(machine.accept_directive(create_directive(-61.0), 181.0)) == 1
 
 
 @pytest.mark.parametrize("outcome", [UploadOutcome.REFUSED, UploadOutcome.TOO_LATE])

@@ -122,7 +122,7 @@ async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
 async def test_box_leaves_a_replica_only_when_its_round_outlasts_every_grace(
     box, fleet, monkeypatch, remaining_s, replica_count
 ):
-    monkeypatch.setattr("mirabel.box.agent.reporter.get_backlog_limit_s", lambda _: 60.0)
+    monkeypatch.setattr("mirabel.box.agent.reporter.get_wait_limit_s", lambda _: 60.0)
     fleet.set_remaining_s(remaining_s)
     await box.boot()
     await box.wait_for_requests("/v1/reports", 3)
@@ -158,7 +158,7 @@ async def test_restarted_agent_continues_the_report_sequence(box, fleet):
 
 async def test_suspended_upload_does_not_wait_for_a_routine_report(box, fleet, monkeypatch, caplog):
     caplog.set_level("INFO")
-    monkeypatch.setattr("mirabel.box.agent.round_machine.get_backlog_limit_s", lambda _: 60.0)
+    monkeypatch.setattr("mirabel.box.agent.round_machine.get_wait_limit_s", lambda _: 60.0)
     monkeypatch.setattr("mirabel.box.agent.reporter.ReportPlanner.is_report_due", lambda *_: False)
     monkeypatch.setattr("mirabel.box.agent.reporter.PollPlanner.record_failure", lambda *_: None)
     fleet.accepts_uploads, healthy_mode = False, fleet.replicas[0].mode

@@ -12,7 +12,7 @@ from mirabel.cluster.enrollment import revoke_and_check_id, tag_known_box
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.api import command_leases
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
-from mirabel.coordinator.protocol import operations
+from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.transport import connections
 from mirabel.wire.operator import LEASE_HEADER, LEASE_PATH
 from tests.support.commands import invoke_command
@@ -34,11 +34,11 @@ async def acquire_lease(replica, path):
 
 
 class CommitBarrier:
-    """Holds each rollback before it fences the round."""
+    """Holds each rollback before it lists the round's updates."""
 
     def __init__(self, monkeypatch):
         self.is_reached, self.is_open, self.is_left = (asyncio.Event() for _ in range(3))
-        collect_inventory = operations.collect_inventory
+        list_updates = Rounds.list_updates
 
         async def wait_and_collect(*arguments, **options):
             self.is_reached.set()
@@ -46,9 +46,9 @@ class CommitBarrier:
                 await self.is_open.wait()
             finally:
                 self.is_left.set()
-            return await collect_inventory(*arguments, **options)
+            return await list_updates(*arguments, **options)
 
-        monkeypatch.setattr(operations, "collect_inventory", wait_and_collect)
+        monkeypatch.setattr(Rounds, "list_updates", wait_and_collect)
 
     async def is_cancelled_within(self, timeout_s):
         with contextlib.suppress(TimeoutError):

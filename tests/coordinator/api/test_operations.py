@@ -163,7 +163,7 @@ async def test_status_names_shared_ids_and_differing_settings(replica):
     )
 
 
-async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(tmp_path):
+async def test_a_frozen_fleet_keeps_its_round_and_asks_for_its_updates_after_a_restart(tmp_path):
     async with run_embedded_replica(tmp_path, round_period_s=0.1) as replica:
         await replica.send_upload(replica.create_upload("box-a"))
         await replica.stop()
@@ -172,6 +172,8 @@ async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(tmp_
         directive = await replica.create_client("box-a").send_report(create_report("box-a"))
         assert (directive.round, directive.frozen) == (1, True)
         assert directive.guidance.weights == (0.5, 0.5)
+        assert directive.lacks_update
+        await replica.send_upload(replica.create_upload("box-a"))
         assert len((await replica.decide_round(1, waits_for_deadline=True)).updates) == 1
 
 
@@ -183,7 +185,7 @@ async def test_old_versions_and_uploads_are_pruned(replica, monkeypatch):
 
     async def is_pruned():
         data_dir = replica.config.data_dir
-        patterns = ("blobs/*.model", "blobs/*.manifest", "blobs/*.catalog", "uploads/*.segment")
+        patterns = ("blobs/*.model", "blobs/*.manifest", "blobs/*.catalog", "spool/*")
         return [len(list(data_dir.glob(pattern))) for pattern in patterns] == [4, 5, 1, 0]
 
     await wait_until_async(is_pruned)
@@ -212,7 +214,7 @@ async def test_only_the_operator_changes_anything_and_only_replicas_call_replica
     admin_paths += ["tag/box-a", "publish", "promote", "gate-data"]
     cases = [(f"/v1/admin/{path}", ("box", "replica")) for path in admin_paths]
     cases += [
-        (f"/v1/replica/{path}", ("box", "operator")) for path in ("calls", "appends", "heartbeats")
+        (f"/v1/replica/{path}", ("box", "operator")) for path in ("calls", "uploads", "heartbeats")
     ]
     for path, wrong_roles in cases:
         assert (await replica.send_request("POST", path, headers={"Authorization": ""}))[0] == 401

@@ -15,10 +15,8 @@ from mirabel.cluster import publishing
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.aggregation import ModelAggregator
-from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.protocol import history
 from mirabel.coordinator.protocol.archive import Archive
-from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
 from mirabel.learning.exchange.updates import (
@@ -331,10 +329,7 @@ async def test_a_publish_that_outlasts_rounds_measures_its_model_once(replica, m
     async def close_rounds():
         for round_number in (1, 2):
             await replica.send_upload(replica.create_upload("box-a", round_number, round_number))
-            frame = encode_frame_header(Fence(round_number, is_from_command=False))
-            await replica.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
-            list_manifests = functools.partial(replica.operator.list_manifests, round_number - 1)
-            await wait_until_async(functools.partial(asyncio.to_thread, list_manifests))
+            await replica.end_round(round_number)
 
     calls, loop, compare_model = [], asyncio.get_running_loop(), ModelAggregator.compare_model
     monkeypatch.setattr(ModelAggregator, "compare_model", compare_slowly)
@@ -409,7 +404,7 @@ async def test_gate_data_takes_effect_although_each_transfer_outlasts_a_round(
         await replicate_blobs(archive, contents)
         if keys := [key for key in contents if key.kind == "dataset"]:
             dataset_keys.extend(keys)
-            await replica.fence_round(min(key.round for key in contents))
+            await replica.end_round(min(key.round for key in contents))
 
     async def has_new_error_rates():
         return (await read_directive(replica, "box-a")).model.error_rates == (0, 0)
@@ -428,7 +423,7 @@ async def test_rollback_takes_effect_although_each_transfer_outlasts_a_round(rep
     async def replicate_slowly(archive, contents):
         await replicate_blobs(archive, contents)
         if any(key.kind == "model" for key in contents):
-            await replica.fence_round(next(round_numbers))
+            await replica.end_round(next(round_numbers))
 
     monkeypatch.setattr(Archive, "replicate_blobs", replicate_slowly)
     await asyncio.to_thread(replica.operator.resume_fleet)

@@ -14,12 +14,13 @@ import numpy as np
 import pytest
 import zstandard
 
+from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api import ingest
-from mirabel.coordinator.api.peer_client import APPEND_PATH, CALL_PATH, encode_frame_header
+from mirabel.coordinator.api.peer_client import UPLOAD_PATH, encode_frame_header
 from mirabel.coordinator.protocol.archive import Archive
-from mirabel.coordinator.protocol.messages import Append, Fence
+from mirabel.coordinator.protocol.messages import StoreUpload, UploadEntry
+from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.storage import disk
-from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.transport import listener, transfers
 from mirabel.learning.exchange.updates import (
     InvalidUpdateError,
@@ -30,7 +31,7 @@ from mirabel.learning.exchange.updates import (
     scale_update,
 )
 from mirabel.scheduling.demand import DemandReport
-from mirabel.wire.boxes import OFFSET_HEADER, Receipt, Report
+from mirabel.wire.boxes import DEFERRED_RECEIPT_HEADER, OFFSET_HEADER, Receipt, Report
 from mirabel.wire.client import RefusedError, UnavailableError
 from tests.support.coordinators import run_embedded_replica
 from tests.support.waiting import wait_until_async
@@ -38,6 +39,7 @@ from tests.support.waiting import wait_until_async
 
 def encode_head(replica, upload):
     headers = replica.create_upload_headers(upload) | {"Content-Length": len(upload.payload)}
+    headers[DEFERRED_RECEIPT_HEADER] = "1"
     lines = [f"PUT /v1/rounds/{upload.round}/updates/{upload.box_id} HTTP/1.1", "Host: replica"]
     lines += [f"{name}: {value}" for name, value in headers.items()]
     return "\r\n".join([*lines, "", ""]).encode()
@@ -71,9 +73,9 @@ async def get_refusal(replica, upload):
 
 async def test_a_repeated_upload_gets_the_same_receipt_and_counts_once(replica):
     upload = replica.create_upload("box-a")
-    receipts = await asyncio.gather(*(replica.send_upload(upload) for _ in range(5)))
+    assert await asyncio.gather(*(replica.send_upload(upload) for _ in range(5))) == [None] * 5
     manifest = await replica.decide_round(1)
-    receipts.append(await replica.send_upload(upload))
+    receipts = await asyncio.gather(*(replica.send_upload(upload) for _ in range(2)))
 
     assert set(receipts) == {Receipt(1, "box-a", upload.digest)}
     assert [(item.box_id, item.weight) for item in manifest.updates] == [("box-a", 1.0)]
@@ -91,9 +93,38 @@ async def test_uploads_for_another_round_or_base_are_refused(replica):
 
 
 async def test_a_second_different_update_is_refused(replica):
-    await replica.send_upload(replica.create_upload("box-a", seed=1))
-    second = replica.create_upload("box-a", seed=2)
-    assert await get_refusal(replica, second) == (409, "conflicting_update")
+    first, second = (replica.create_upload("box-a", seed=seed) for seed in (1, 2))
+    assert [await replica.send_upload(upload) for upload in (first, second)] == [None, None]
+    assert [item.digest for item in (await replica.decide_round(1)).updates] == [first.digest]
+    assert await get_refusal(replica, second) == (409, "round_closed")
+
+
+@pytest.mark.parametrize("replica", [0, 1], indirect=True, ids=["direct", "worker"])
+async def test_a_box_that_knows_no_deferred_receipt_gets_its_reply_after_the_commit(replica):
+    """More of them wait than a worker's backlog has room for."""
+
+    async def is_stored(upload):
+        status = await replica.create_client(upload.box_id).read_upload_status(upload)
+        return status.state == "stored"
+
+    def put_update(upload):
+        path, headers = (
+            f"/v1/rounds/1/updates/{upload.box_id}",
+            replica.create_upload_headers(upload),
+        )
+        return replica.send_request("PUT", path, headers=headers, data=upload.payload)
+
+    count = transfers.BACKLOG_BYTES_MAX // transfers.BACKLOG_UPLOAD_BYTES_MIN + 20
+    payload = create_random_update(replica.model, 0, bits=2.0)
+    uploads = [replica.create_upload(f"box-{index}", payload=payload) for index in range(count)]
+    requests = [asyncio.create_task(put_update(upload)) for upload in uploads]
+    for upload in uploads:
+        await wait_until_async(lambda upload=upload: is_stored(upload))
+    assert not any(request.done() for request in requests)
+    assert len((await replica.decide_round(1)).updates) == count
+    for upload, (status, body) in zip(uploads, await asyncio.gather(*requests), strict=True):
+        receipt = msgspec.json.decode(body, type=Receipt)
+        assert (status, receipt) == (200, Receipt(1, upload.box_id, upload.digest))
 
 
 async def test_broken_updates_get_no_receipt(replica):
@@ -131,7 +162,8 @@ async def test_a_rejected_upload_still_gets_its_receipt_when_it_is_repeated(
     record = TrainingRecord((0, 0), (0, 0), (0.5, 0.5), 0)
     payload = encode_update(replica.model, record, np.zeros(replica.model.parameter_count))
     upload = replica.create_upload("box-a", 2, 2, payload)
-    receipt = await replica.send_upload(upload)
+    receipt = Receipt(2, "box-a", upload.digest)
+    await replica.send_upload(upload)
     if is_rolled_back:
         await asyncio.to_thread(replica.operator.roll_back, 1)
     else:
@@ -150,7 +182,8 @@ async def test_a_box_uploads_only_as_itself_and_only_until_it_is_revoked(replica
 
     client = replica.create_client("box-a")
     client.credential = (await asyncio.to_thread(replica.operator.enroll_box, "box-a")).credential
-    assert (await client.upload_update(upload)).digest == upload.digest
+    await client.upload_update(upload)
+    assert [item.digest for item in (await replica.decide_round(1)).updates] == [upload.digest]
 
 
 @pytest.mark.parametrize(("tls", "worker_count"), [(False, 0), (True, 0), (True, 2)])
@@ -180,7 +213,8 @@ async def test_a_corrupt_prefix_makes_the_box_start_again(replica):
     writer.close()
     with pytest.raises(RefusedError, match="416"):
         await replica.create_client("box-a").put_update(replica.urls[0], upload, offset=999)
-    assert (await replica.send_upload(upload)).digest == upload.digest
+    await replica.send_upload(upload)
+    assert [item.digest for item in (await replica.decide_round(1)).updates] == [upload.digest]
 
 
 async def test_stalled_uploads_do_not_hold_up_others(tmp_path, monkeypatch):
@@ -192,7 +226,7 @@ async def test_stalled_uploads_do_not_hold_up_others(tmp_path, monkeypatch):
         await replica.send_upload(replica.create_upload("fast"))
         for upload, (reader, writer) in zip(uploads, connections, strict=True):
             writer.write(upload.payload[5000:])
-            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+            assert await reader.readline() == b"HTTP/1.1 202 Accepted\r\n"
             writer.close()
         assert len((await replica.decide_round(1)).updates) == 4
 
@@ -217,14 +251,15 @@ async def test_slow_uploads_reach_the_spool_with_a_memory_limit_of_1_byte(
 
 
 async def test_complete_uploads_wait_in_the_spool_while_all_memory_is_in_use(replica, monkeypatch):
-    is_released, write_blocks, read_spooled = (
-        threading.Event(),
-        os.pwritev,
-        Mock(wraps=ingest.read_spooled),
-    )
+    is_released, read_spooled = threading.Event(), Mock(wraps=ingest.read_spooled)
+    summarize_update = ModelAggregator.summarize_update
+
+    def summarize_when_released(*arguments):
+        return is_released.wait(30) and summarize_update(*arguments)
+
     monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
     monkeypatch.setattr(ingest, "read_spooled", read_spooled)
-    monkeypatch.setattr(os, "pwritev", lambda *items: is_released.wait(30) and write_blocks(*items))
+    monkeypatch.setattr(ModelAggregator, "summarize_update", summarize_when_released)
     uploads = [replica.create_upload(f"box-{index}") for index in range(4)]
     receipts = asyncio.gather(*map(replica.send_upload, uploads))
     for upload in uploads:
@@ -259,7 +294,7 @@ async def test_an_upload_that_outlasts_its_round_is_refused_before_its_end(repli
     upload = replica.create_upload("box-a")
     reader, writer = await start_upload(replica, upload, 100)
     await wait_for_partial(replica, upload, 100)
-    await replica.decide_round(1)
+    assert (await replica.decide_round(1)).absent == {"late": ("box-a",)}
     await wait_until_async(lambda: not any((replica.config.data_dir / "spool").iterdir()))
     writer.write(upload.payload[100:-1])
     async with asyncio.timeout(10):
@@ -267,12 +302,10 @@ async def test_an_upload_that_outlasts_its_round_is_refused_before_its_end(repli
     writer.close()
 
 
-async def test_a_fenced_round_refuses_an_upload_without_reading_it(replica, monkeypatch):
-    monkeypatch.setattr(ingest, "DECISION_TIMEOUT_S", 0.01)
-    frame = encode_frame_header(Fence(1, is_from_command=False))
-    await replica.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
+async def test_a_decided_round_refuses_an_upload_without_reading_it(replica):
+    await replica.decide_round(1)
     reader, writer = await start_upload(replica, replica.create_upload("box-a"), 100)
-    assert b"round 1 is closing" in await asyncio.wait_for(reader.readuntil(b"}"), 5)
+    assert b"round 1 is closed" in await asyncio.wait_for(reader.readuntil(b"}"), 5)
     writer.close()
 
 
@@ -303,25 +336,23 @@ async def test_the_close_waits_for_an_upload_in_flight_but_not_for_a_silent_one(
         decision = asyncio.create_task(replica.decide_round(1, waits_for_deadline=True))
         await asyncio.sleep(2.3)
         writer.write(slow.payload[100:])
-        assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+        assert await reader.readline() == b"HTTP/1.1 202 Accepted\r\n"
         assert [item.box_id for item in (await decision).updates] == ["slow"]
         writer.close()
         silent_writer.close()
 
 
-async def test_a_full_disk_refuses_uploads_and_loses_no_receipt(replica, monkeypatch):
+async def test_a_full_disk_refuses_uploads_and_loses_no_other(replica, monkeypatch):
     def fail_write(*_):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     await replica.send_upload(replica.create_upload("before"))
     during = replica.create_upload("during")
     with monkeypatch.context() as patch:
-        patch.setattr(os, "pwritev", fail_write)
+        patch.setattr(transfers, "_write_chunk", fail_write)
         with pytest.raises(UnavailableError, match="No space left on device"):
             await replica.create_client("during").put_update(replica.urls[0], during)
     await replica.send_upload(replica.create_upload("after"))
-    await replica.stop()
-    await replica.start()
     assert [item.box_id for item in (await replica.decide_round(1)).updates] == ["after", "before"]
 
 
@@ -366,13 +397,14 @@ async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tl
 
 async def test_a_forwarded_upload_is_stored_only_if_it_is_intact(replica):
     upload = replica.create_upload("box-a")
-    entry = UploadEntry(1, upload.box_id, upload.digest, len(upload.payload), b"")
-    frame = encode_frame_header([Append(entry)]) + upload.payload
+    summary = ModelAggregator(replica.config).summarize_update(Architecture(), upload.payload)
+    entry = UploadEntry(1, upload.box_id, upload.digest, len(upload.payload), summary)
+    frame = encode_frame_header(StoreUpload(entry)) + upload.payload
     for body, expected in [(frame[:-4] + bytes(4), (400, "unknown")), (frame, (200, "stored"))]:
-        status, _ = await replica.send_request("POST", APPEND_PATH, "peer", "replica", data=body)
+        status, _ = await replica.send_request("POST", UPLOAD_PATH, "peer", "replica", data=body)
         stored = await replica.create_client(upload.box_id).read_upload_status(upload)
         assert (status, stored.state) == expected
-    await wait_until_async(lambda: not any((replica.config.data_dir / "spool").iterdir()))
+    await wait_until_async(lambda: len(list(replica.config.data_dir.glob("spool/*"))) == 1)
 
 
 async def test_connections_beyond_the_limit_are_closed_at_once(tmp_path, monkeypatch):
@@ -447,8 +479,9 @@ async def test_malformed_requests_get_a_client_error(replica):
         status, _ = await replica.send_request("POST", "/v1/reports", "box-a", "box", data=body)
         assert status == 400
         frame = len(body).to_bytes(4, "little") + body
-        for path in ("/v1/replica/calls", "/v1/replica/appends", "/v1/replica/heartbeats"):
+        for path in ("/v1/replica/calls", "/v1/replica/uploads", "/v1/replica/heartbeats"):
             for data in (body, frame):
                 status, _ = await replica.send_request("POST", path, "peer", "replica", data=data)
                 assert status == 400
-    assert (await replica.send_upload(upload)).digest == upload.digest
+    await replica.send_upload(upload)
+    assert [item.digest for item in (await replica.decide_round(1)).updates] == [upload.digest]

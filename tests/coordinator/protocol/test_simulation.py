@@ -26,12 +26,14 @@ def test_random_faults_break_no_promise(first_seed):
 def test_single_faults_across_the_steps_break_no_promise(replica_count):
     steps = create_sweep_world(replica_count, -1, None).run().steps
     labels = {label for _, label in steps}
-    assert {f"send {name} reply" for name in ("upload", "Append", "Fence", "Sum")} <= labels
+    assert {
+        f"send {name} reply" for name in ("upload", "StoreUpload", "ListUploads", "StoreBlob")
+    } <= labels
     for case in list_sweep_cases(replica_count)[::149]:
         create_sweep_world(*case).run()
 
 
-@pytest.mark.parametrize("slow_label", ["Recover request", "ReadUpload request"])
+@pytest.mark.parametrize("slow_label", ["Recover request", "ReadBlob request"])
 def test_successive_disk_losses_break_no_promise(slow_label):
     worlds = [World(seed, 5, ["successive_empty_disks"], slow_label).run() for seed in range(50)]
     assert sum(world.fault_counts["empty_disk"] for world in worlds) > 200
@@ -45,15 +47,15 @@ def test_a_seed_replays_exactly():
 @pytest.mark.parametrize(
     "bug",
     [
-        "receipt_after_one_copy",
-        "receipt_before_fsync",
-        "append_ignores_fence",
-        "close_ignores_registered_digest",
-        "commit_omits_lost_update",
-        "every_holder_sums",
+        "receipt_before_commit",
+        "receipt_for_another_update",
+        "accepted_with_one_copy",
+        "close_trusts_cached_revocations",
+        "swap_ignores_revocations",
+        "sum_omits_unreadable_update",
+        "sum_ignores_residuals",
         "commit_with_one_copy",
         "stale_leader_overwrites",
-        "recovery_skips_uploads",
         "recovery_skips_blobs",
         "recovery_counts_restarted_peers",
         "recovery_skips_at_first_failure",

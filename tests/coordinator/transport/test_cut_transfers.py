@@ -2,14 +2,12 @@
 
 import asyncio
 import contextlib
-import itertools
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api import partial_blobs
 from mirabel.coordinator.api.peer_client import (
     PeerClient,
@@ -19,15 +17,14 @@ from mirabel.coordinator.api.peer_client import (
     forward_from_file,
 )
 from mirabel.coordinator.protocol.messages import (
-    Append,
     ReadBlob,
     ReadUpload,
     StoreBlob,
-    Sum,
+    StoreUpload,
     UnavailableError,
+    UploadEntry,
 )
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.transport.transfers import Transfers
 from mirabel.security.credentials import read_secret
 from mirabel.security.tls import create_replica_context
@@ -96,19 +93,8 @@ async def test_cut_transfer_of_an_update_continues(tmp_path, worker_count, store
     entry = UploadEntry(1, "box-a", compute_digest(content), len(content), b"")
     async with connect_client(tmp_path, worker_count) as client:
         with forward_from_file(tmp_path / "unused"):
-            assert await retry_call(client, store_link, Append(entry), content) == b""
+            assert await retry_call(client, store_link, StoreUpload(entry), content) == b""
         assert await retry_call(client, read_link, ReadUpload(entry)) == content
-
-
-@pytest.mark.parametrize("first_seed", [0, 1])
-async def test_cut_transfer_of_a_sum_continues_unless_the_sum_changed(
-    tmp_path, monkeypatch, first_seed
-):
-    first, later = (Random(seed).randbytes(5 << 20) for seed in (first_seed, 0))
-    sums = itertools.chain([first], itertools.repeat(later))
-    monkeypatch.setattr(ModelAggregator, "add_sums", lambda *_: next(sums))
-    async with connect_client(tmp_path, 0) as client:
-        assert await retry_call(client, "cut", Sum(1, [])) == later
 
 
 async def test_oldest_cut_transfers_are_dropped_beyond_the_limit(monkeypatch):

@@ -11,11 +11,10 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from mirabel.coordinator.api import peer_client
-from mirabel.coordinator.api.peer_client import APPEND_PATH, PeerClient, encode_frame_header
-from mirabel.coordinator.protocol.messages import Append, ReadBlob, Reply
+from mirabel.coordinator.api.peer_client import UPLOAD_PATH, PeerClient, encode_frame_header
+from mirabel.coordinator.protocol.messages import ReadBlob, Reply, StoreUpload, UploadEntry
+from mirabel.coordinator.protocol.uploads import UploadStore
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.upload_log import UploadLog
 from mirabel.coordinator.transport.transfers import Transfers
 from mirabel.security.credentials import generate_secret
 from tests.support.coordinators import run_embedded_replica
@@ -73,20 +72,20 @@ async def test_the_connections_of_a_burst_expire_although_heartbeats_continue():
 
 
 @pytest.mark.parametrize("worker_count", [0, 1])
-async def test_an_append_is_cancelled_when_its_sender_leaves(tmp_path, monkeypatch, worker_count):
+async def test_a_copy_is_cancelled_when_its_sender_leaves(tmp_path, monkeypatch, worker_count):
     tasks = []
 
     async def wait_for_disk(*_):
         tasks.append(asyncio.current_task())
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(UploadLog, "append_upload", wait_for_disk)
     async with run_embedded_replica(tmp_path, worker_count=worker_count) as replica:
+        monkeypatch.setattr(UploadStore, "presum_upload", wait_for_disk)
         upload = replica.create_upload("box-a")
         entry = UploadEntry(1, "box-a", upload.digest, len(upload.payload), b"")
-        frame = encode_frame_header([Append(entry)]) + upload.payload
+        frame = encode_frame_header(StoreUpload(entry)) + upload.payload
         call = asyncio.create_task(
-            replica.send_request("POST", APPEND_PATH, "peer", "replica", data=frame)
+            replica.send_request("POST", UPLOAD_PATH, "peer", "replica", data=frame)
         )
         await wait_until_async(lambda: tasks)
         call.cancel()
@@ -100,7 +99,7 @@ async def test_a_cancelled_call_frees_its_payload_without_a_garbage_collection(t
     client = PeerClient(config, generate_secret(), frontend, None, None)
     client.states["replica-1"].is_same_cluster = True
     payload = memoryview(b"update")
-    reference, append = weakref.ref(payload), Append(UploadEntry(1, "box-a", "0" * 64, 6, b""))
+    reference, append = weakref.ref(payload), StoreUpload(UploadEntry(1, "box-a", "0" * 64, 6, b""))
     with peer_client.forward_from_file(tmp_path / "upload"):
         call = asyncio.create_task(client.call("replica-1", append, payload))
     await asyncio.sleep(0)

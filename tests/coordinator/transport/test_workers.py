@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import math
 from unittest.mock import Mock
 
 import msgspec
@@ -158,10 +157,12 @@ async def test_heartbeats_show_a_hung_workers_uploads_and_then_its_failure(tmp_p
         await node.frontend.release_worker_memory()  # it follows the first ping
         process.suspend()
         await wait_until_async(lambda: node.frontend.has_silent_worker)
-        assert node.create_heartbeat().has_uploads_in_flight
+        assert node.create_heartbeat().uploads.has_queue
+        age_s = node.create_heartbeat().uploads.failure_age_s
+        assert age_s > 1
         process.resume()
-        await wait_until_async(lambda: math.isfinite(node.create_heartbeat().failure_age_s))
-        await wait_until_async(lambda: not node.create_heartbeat().has_uploads_in_flight)
+        await wait_until_async(lambda: node.create_heartbeat().uploads.failure_age_s < age_s)
+        await wait_until_async(lambda: not node.create_heartbeat().uploads.has_queue)
 
 
 @pytest.mark.cluster

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 import msgspec
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.protocol.messages import SumTerm
+from mirabel.coordinator.protocol.aggregator import SumTerm
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.learning.aggregation.closing import (
     Contribution,
@@ -70,21 +70,18 @@ class ListingAggregator:
     def presum_update(self, architecture, entry, payload):
         self._presummed[entry.round].add((entry.box_id, entry.digest))
 
-    def list_presummed(self, round_number):
-        return tuple(box_id for box_id, _ in self._presummed[round_number])
-
     def release_presummed(self, round_number):
         self._presummed.pop(round_number, None)
 
-    def reduce_terms(self, request):
+    def reduce_terms(self, round_number, terms):
         """Count every presummed update once or twice, and return the terms that correct that."""
         presummed = {
-            key: self._random.choice([1, 2]) for key in sorted(self._presummed[request.round])
+            key: self._random.choice([1, 2]) for key in sorted(self._presummed[round_number])
         }
-        residuals = Counter((term.box_id, term.digest) for term in request.terms)
+        residuals = Counter((term.box_id, term.digest) for term in terms)
         residuals.subtract(presummed)
         partial_sum = msgspec.json.encode([(key[1], count) for key, count in presummed.items()])
-        return partial_sum, [SumTerm(*key, (count,)) for key, count in residuals.items() if count]
+        return partial_sum, [SumTerm(*key, count) for key, count in residuals.items() if count]
 
     def add_sums(self, architecture, partial_sums):
         return msgspec.json.encode(

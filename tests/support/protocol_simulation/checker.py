@@ -5,6 +5,7 @@ from collections import Counter
 import msgspec
 
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.access import get_generation_key
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.wire.manifest import Manifest, RejectedUpdate
 
@@ -25,7 +26,26 @@ class Checker:
         self.manifests = {}
         self.receipts = {}  # the payload, by round and box
         self._refused_entries = set()
+        self._counted_digests = set()
         self._committed_keys = {}
+        self.entries = {}  # of every update, by digest
+        self.accepted = set()  # each round and box that got 202 after the last fault
+        self._due_box_ids = {}  # by the head's sequence: accepted before its first close began
+
+    def observe_acceptance(self, entry, is_healed):
+        key = (entry.round, entry.box_id)
+        if sum((item.round, item.box_id) == key for item in self.entries.values()) == 1:
+            count = sum(entry.digest in machine.spooled_digests for machine in self._machines)
+            require(
+                count > len(self._machines) // 2 or entry.round < self.head.round,
+                f"an update of {entry.box_id} was accepted after {count} copies",
+            )
+        if is_healed:
+            self.accepted.add(key)
+
+    def observe_close(self, head):
+        box_ids = {box_id for round_number, box_id in self.accepted if round_number == head.round}
+        self._due_box_ids.setdefault(head.sequence, box_ids)
 
     def observe_refusal(self, entry):
         self._refused_entries.add(entry)
@@ -36,7 +56,7 @@ class Checker:
         require(first_payload == payload, f"{box_id} has two receipts in round {round_number}")
         self._check_receipt(round_number, box_id, payload)
 
-    def observe_head(self, value):
+    def observe_head(self, value, entries):
         previous, head = self.head, msgspec.json.decode(value, type=Head)
         self.head = head
         catalog = msgspec.json.decode(self._read_blob(head.catalog), type=Catalog)
@@ -58,6 +78,7 @@ class Checker:
                 is_command = (manifest.reason or "").startswith(("rollback", "publish", "promote"))
                 require(is_command or not previous.frozen, "a round closed while frozen")
                 version = self._check_manifest(manifest, version, catalog)
+                self._check_updates(manifest, entries, previous)
                 self.manifests[round_number] = manifest
             require(version == head.current, "the version changed without a manifest")
         self.check_state()
@@ -111,6 +132,22 @@ class Checker:
                 self._check_model(manifest, base, variant, item.model)
         return stored
 
+    def _check_updates(self, manifest, entries, previous):
+        for item in manifest.updates:
+            entry = entries.get(get_generation_key("box", item.box_id))
+            require(
+                self.entries[item.digest].generation == (int(entry.value) if entry else 0),
+                f"round {manifest.round} counts a revoked update of {item.box_id}",
+            )
+            require(item.digest not in self._counted_digests, f"{item.box_id} counts twice")
+            self._counted_digests.add(item.digest)
+        listed = {item.box_id for item in (*manifest.updates, *manifest.rejected)}
+        missing = self._due_box_ids.get(previous.sequence, set()) - listed
+        require(
+            not missing or manifest.round != previous.round,
+            f"round {manifest.round} omits the accepted updates of {sorted(missing)}",
+        )
+
     def _check_model(self, manifest, base, variant, key):
         name = f"variant {variant} of round {manifest.round}"
         parent_digest = base.models.get(variant, base).model.digest
@@ -125,19 +162,13 @@ class Checker:
     def _check_receipt(self, round_number, box_id, payload):
         name = f"the update of {box_id} in round {round_number}"
         manifest = self.manifests.get(round_number)
-        if manifest is None:
-            self._require_majority(
-                name,
-                lambda machine: any(
-                    payload in item for item in machine.upload_disk.durable.values()
-                ),
-            )
-        elif manifest.status == "skipped" or (
+        require(manifest is not None, f"{name} has a receipt before its round is decided")
+        if manifest.status == "skipped" or (
             RejectedUpdate(box_id, "validation_failed", compute_digest(payload))
             in manifest.rejected
         ):
-            listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
-            require(box_id in listed, f"{name} has a receipt but is not in the manifest")
+            listed = [(item.box_id, item.digest) for item in manifest.rejected]
+            require((box_id, compute_digest(payload)) in listed, f"{name} is not in the manifest")
         else:
             counted = [(item.box_id, item.digest) for item in manifest.updates]
             require((box_id, compute_digest(payload)) in counted, f"{name} was not counted")

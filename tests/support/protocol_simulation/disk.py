@@ -1,9 +1,8 @@
-"""A disk with a volatile cache. A crash can interrupt a write at any block."""
+"""A disk with a volatile cache. A crash can interrupt a write at any step."""
 
 import errno
-
-from mirabel.coordinator.storage.buffers import BLOCK_BYTES
-from mirabel.coordinator.storage.segments import pad_size
+import itertools
+from types import SimpleNamespace
 
 
 class SimulatedDisk:
@@ -12,6 +11,7 @@ class SimulatedDisk:
     def __init__(self, random, reach_step=lambda label: None):
         self._random = random
         self._reach_step = reach_step
+        self._numbers = itertools.count()
         self.cached = {}
         self.durable = {}
 
@@ -35,14 +35,13 @@ class SimulatedDisk:
     def remove_file(self, name):
         self.cached.pop(name, None)
 
-    def write_blocks(self, name, offset, chunks):
-        old = (self.read_file(name) if offset else b"").ljust(offset, b"\0")
-        data = b"".join(bytes(chunk).ljust(pad_size(len(chunk)), b"\0") for chunk in chunks)
-        new = old[:offset] + data + old[offset + len(data) :]
-        self._check_step("write", lambda: self.cached.update({name: self._mix_blocks(old, new)}))
-        self._check_step("fsync", lambda: self.cached.update({name: new}))
-        self.durable[name] = new
-        self._check_step("synced")
+    def write_payload(self, payload):
+        """Like the spool, which syncs nothing."""
+        name = f"{next(self._numbers)}.upload"
+        self._check_step("spool", lambda: self.cached.update({name: bytes(payload)}))
+        return SimpleNamespace(
+            read_payload=lambda: self.read_file(name), remove=lambda: self.remove_file(name)
+        )
 
     def sync_files(self, names):
         self.durable = dict(self.cached)
@@ -56,8 +55,7 @@ class SimulatedDisk:
             if new is None:
                 del self.durable[name]
             else:
-                is_segment = name.endswith(".segment")
-                self.durable[name] = self._mix_blocks(old or b"", new) if is_segment else new
+                self.durable[name] = new
         self.cached = dict(self.durable)
 
     def replace_contents(self, files):
@@ -72,10 +70,3 @@ class SimulatedDisk:
         apply_effect()
         if self._reach_step(label):
             raise OSError(errno.ENOSPC, "No space left on device")
-
-    def _mix_blocks(self, old, new):
-        versions = (old.ljust(len(new), b"\0"), new)
-        return b"".join(
-            self._random.choice(versions)[start : start + BLOCK_BYTES]
-            for start in range(0, len(new), BLOCK_BYTES)
-        )

@@ -25,9 +25,7 @@ def inject_fault(world, machine, kind):
         return False
     random, machines = world.random, world.machines.values()
     others_lost = sum(item.has_lost_data for item in machines if item is not machine)
-    if kind in ("empty_disk", "old_disk", "corrupt_file") and (
-        others_lost >= len(machines) // 2 or any(item.has_damaged_round for item in machines)
-    ):
+    if kind in ("empty_disk", "old_disk", "corrupt_file") and others_lost >= len(machines) // 2:
         return False
     needs_healthy_fleet = kind in ("damaged_trusted_disk", "hung_disk", "successive_empty_disks")
     if needs_healthy_fleet and not all(map(_is_healthy, machines)):
@@ -67,13 +65,9 @@ def _is_healthy(machine):
 
 
 def _damage_trusted_disk(world, machine):
-    """Truncate every segment, and restart without the peers while one of them is down."""
-    machine.damaged_round, machine.trusts_disk = world.checker.head.round, True
+    """Lose every held update, and restart without the peers while one of them is down."""
+    machine.trusts_disk = True
     _crash_machine(world, machine, loses_power=True)
-    files = machine.upload_disk.durable
-    machine.upload_disk.replace_contents(
-        {name: content[: world.random.randint(0, len(content))] for name, content in files.items()}
-    )
     peer = world.random.choice([item for item in world.machines.values() if item is not machine])
     _crash_machine(world, peer, loses_power=False, delay_min_s=3)
 
@@ -107,12 +101,13 @@ def _corrupt_file(world, machine):
         if machine.process is process:
             _crash_machine(world, machine, loses_power=False)
 
-    disk = machine.upload_disk if world.random.random() < 0.7 else machine.blob_disk
+    disk = machine.spool_disk if world.random.random() < 0.7 else machine.blob_disk
     names = [name for name, content in disk.cached.items() if content]
     if names and machine.replica.acceptor.ready:
         name = world.random.choice(names)
         disk.corrupt_byte(name, world.random.randrange(0, len(disk.cached[name]), 4096))
-        machine.mark_data_lost()
+        if disk is machine.blob_disk:
+            machine.mark_data_lost()
         world.start_outside(restart_later(machine.process))
 
 

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.access import AccessControl
 from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
@@ -21,27 +23,18 @@ class Machine:
     def __init__(self, world, replica_id):
         self._world = world
         self.id = replica_id
-        self.upload_disk = SimulatedDisk(world.random, self._reach_disk_step)
+        self.spool_disk = SimulatedDisk(world.random, self._reach_disk_step)
         self.blob_disk = SimulatedDisk(world.random, self._reach_disk_step)
-        self.snapshots = [({}, {})]
-        self._has_old_disk = False  # and has not recovered since
-        self.damaged_round = 0  # it may lack uploads of this round, although it trusts its disk
+        self.spooled_digests = set()  # in any boot
+        self.snapshots = [{}]
+        self.has_lost_data = False  # and has not recovered since
         self.trusts_disk = False  # at the next boot
         self.is_isolated = False
         self.process = None
-        self.replica = None
-
-    @property
-    def has_damaged_round(self):
-        head = self._world.checker.head
-        return head is not None and head.round <= self.damaged_round
-
-    @property
-    def has_lost_data(self):
-        return self._has_old_disk or self.has_damaged_round
+        self.replica = self.access = None
 
     def mark_data_lost(self):
-        self._has_old_disk, self.trusts_disk = True, False
+        self.has_lost_data, self.trusts_disk = True, False
 
     def start_process(self):
         world = self._world
@@ -53,11 +46,15 @@ class Machine:
             initial_model=b"version 1",
             manifest_retention_s=1000.0,
         )
+        metadata = SimulatedMetadata(world, self)
+        self.access = AccessControl(b"secret", metadata)
+        self.spool_disk.replace_contents({})
         environment = Environment(
-            upload_disk=self.upload_disk,
+            write_payload=self._write_payload,
+            generations=self.access,
             blob_disk=self.blob_disk,
             peers=SimulatedPeers(world, self),
-            metadata=SimulatedMetadata(world, self),
+            metadata=metadata,
             aggregator=ListingAggregator(world.random),
             get_unix_time=asyncio.get_running_loop().time,
             list_absences=lambda *_: ({}, {}),
@@ -65,23 +62,25 @@ class Machine:
         )
         self.process, self.replica = Process(), Replica(settings, environment)
         world.processes.append(self.process)
-        world.watch_task(self.process.start_task(self.replica.uploads.write_groups()))
         world.watch_task(self.process.start_task(self._run_replica(self.replica)))
 
     def kill_process(self, loses_power):
         self.process.is_stopped = True
         self.process = self.replica = None
         if loses_power:
-            self.upload_disk.lose_power()
             self.blob_disk.lose_power()
 
     def take_snapshot(self):
-        self.snapshots.append((dict(self.upload_disk.durable), dict(self.blob_disk.durable)))
+        self.snapshots.append(dict(self.blob_disk.durable))
 
     def restore_snapshot(self, snapshot):
-        self.upload_disk.replace_contents(snapshot[0])
-        self.blob_disk.replace_contents(snapshot[1])
+        self.blob_disk.replace_contents(snapshot)
         self.mark_data_lost()
+
+    def _write_payload(self, payload):
+        file = self.spool_disk.write_payload(payload)
+        self.spooled_digests.add(compute_digest(payload))
+        return file
 
     def _reach_disk_step(self, label):
         is_failed = self._world.reach_step(self, f"disk {label}")
@@ -90,13 +89,21 @@ class Machine:
     async def _run_replica(self, replica):
         await replica.load_files()
         await replica.join_fleet(lambda: self.trusts_disk, self._mark_recovered)
+        catch_up = replica.archive.catch_up
+
+        async def catch_up_unless_sparse(head):
+            if not (self._world.has_sparse_copies and self._world.is_faulty):
+                await catch_up(head)
+
+        replica.archive.catch_up = catch_up_unless_sparse
         self._world.watch_task(asyncio.create_task(replica.follow_head()))
+        self._world.watch_task(asyncio.create_task(self.access.refresh_periodically()))
         while True:
             with contextlib.suppress(UnavailableError, UnknownVersionError, CommandRefusedError):
                 await self._act_as_leader(replica)
 
     def _mark_recovered(self):
-        self._has_old_disk = self.trusts_disk = False
+        self.has_lost_data = self.trusts_disk = False
         self._world.checker.check_state()
 
     async def _act_as_leader(self, replica):
@@ -121,7 +128,11 @@ class Machine:
         elif choice < 0.2 or head.frozen:
             await operations.set_frozen(not head.frozen)
         else:
-            await replica.rounds.close_round(replica.view.get_head())
+            head = replica.view.get_head()
+            # With no fault, a close must count whatever had been accepted when it began.
+            if not world.is_faulty:
+                world.checker.observe_close(head)
+            await replica.rounds.close_round(head, ROUND_PERIOD_S)
 
 
 class SimulatedPeers:
@@ -164,16 +175,20 @@ class SimulatedMetadata:
         )
 
     async def compare_and_swap(self, key, expected_revision, value):
-        def swap_value():
-            if self._entries.get(key, Entry(b"", 0)).revision != expected_revision:
+        return await self.swap_entries({key: Entry(value, expected_revision)})
+
+    async def swap_entries(self, entries):
+        def swap_values():
+            stored = self._entries
+            if any(stored.get(k, Entry(b"", 0)).revision != v.revision for k, v in entries.items()):
                 return None
-            revision = 1 + max((item.revision for item in self._entries.values()), default=0)
-            self._entries[key] = Entry(value, revision)
-            if key == HEAD_KEY:
-                self._world.checker.observe_head(value)
+            revision = 1 + max((item.revision for item in stored.values()), default=0)
+            stored.update({key: Entry(item.value, revision) for key, item in entries.items()})
+            if HEAD_KEY in entries:
+                self._world.checker.observe_head(entries[HEAD_KEY].value, stored)
             return revision
 
-        return await self._send_request("swap", swap_value)
+        return await self._send_request("swap", swap_values)
 
     async def _send_request(self, label, apply_request):
         async def handle_request():

@@ -4,78 +4,65 @@ import contextlib
 import inspect
 import textwrap
 
-from mirabel.coordinator.protocol import inventory, quorum, recovery, summation
+from mirabel.coordinator.box_commands import BoxCommands
+from mirabel.coordinator.protocol import quorum, recovery, summation, uploads
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.head import HeadStore
 from mirabel.coordinator.protocol.operations import Operations
-from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.coordinator.protocol.recovery import Recovery
 from mirabel.coordinator.protocol.replica import Replica
-from mirabel.coordinator.protocol.rounds import Rounds
-from mirabel.coordinator.storage.upload_log import UploadLog
+from mirabel.coordinator.protocol.revocations import Revocations
+from mirabel.coordinator.storage.blobs import BlobStore
 from tests.support.protocol_simulation.checker import ViolationError
 from tests.support.protocol_simulation.runs import create_seeded_world
 from tests.support.protocol_simulation.world import World
 
 # The function's owner, its name, a part of its source, and the replacement for that part.
 PLANTED_BUGS = {
-    "receipt_after_one_copy": (
+    "receipt_before_commit": (
         Replica,
-        "store_upload",
-        "write_majority(",
-        "call(self.replicas.own_id, ",
+        "check_upload",
+        "    return True",
+        "    return self.find_valid_upload(round_number, box_id) is None",
     ),
-    "receipt_before_fsync": (
-        UploadLog,
-        "append_upload",
-        "error := await asyncio.shield(append.result)",
-        "error := None",
+    "receipt_for_another_update": (Replica, "check_upload", "!= digest", "is None"),
+    "refused_update_counts": (
+        Replica,
+        "check_upload",
+        "base_version != head.current.version",
+        "self.find_valid_upload(round_number, box_id)",
     ),
-    "append_ignores_fence": (UploadLog, "append_upload", "<= self.fenced_round", "< 0"),
-    "fence_ignores_queued_appends": (UploadLog, "fence_round", "self._pending.values()", "()"),
-    "boot_trusts_page_cache": (
-        UploadLog,
-        "load_files",
-        "self._disk.sync_files(self._disk.list_files())",
+    "accepted_with_one_copy": (
+        Replica,
+        "forward_upload",
+        "self.uploads.find_substitute(entry) == entry",
+        "False",
+    ),
+    "close_ignores_revocations": (Revocations, "is_valid", "return", "return True or"),
+    "close_trusts_cached_revocations": (
+        Revocations,
+        "read_guard",
+        "await self.generations.refresh_cache()",
         "pass",
     ),
-    "close_ignores_registered_digest": (
-        inventory,
-        "_merge_replies",
-        'registered.get(entry.box_id, "")',
-        "''",
+    "swap_ignores_revocations": (HeadStore, "swap_head", ", **(guard or {})", ""),
+    "revocation_leaves_no_marker": (
+        BoxCommands,
+        "_run_command",
+        "if new.entry.revoked",
+        "if False",
     ),
-    "commit_omits_lost_update": (
-        Rounds,
-        "_aggregate_uploads",
-        "bool(inventory.lost_box_ids) and",
-        "False and",
-    ),
-    "receipt_ignores_seal": (
-        ReceiptRegister,
-        "_apply_batch",
-        "= batch.is_seal",
-        "= batch.is_seal and self._round_to_seal == round_number",
-    ),
+    "sum_takes_damaged_copy": (uploads, "read_verified", "!= upload.entry.digest", "is None"),
+    "sum_omits_unreadable_update": (summation, "sum_uploads", "None if unreadable else ", ""),
+    "sum_ignores_residuals": (summation, "sum_uploads", "reduction[1]", "[]"),
+    "boot_trusts_page_cache": (BlobStore, "load_files", "self._disk.sync_files(", "list("),
     "variant_is_not_retained": (StoredVersion, "list_keys", "self.models.values()", "[self]"),
     "commit_precedes_variants": (
         Operations,
         "_commit_version",
         "replicate_blobs(blobs)",
         "replicate_blobs(NewBlobs(1))",
-    ),
-    "every_holder_sums": (
-        summation,
-        "_assign_uploads",
-        "assignments[replica_id].append(entry.box_id)",
-        "[assignments[holder].append(entry.box_id) for holder in holders]",
-    ),
-    "commit_omits_unreadable_update": (
-        Rounds,
-        "_aggregate_uploads",
-        "not all(item.every_replica_answered for item in failed)",
-        "False",
     ),
     "commit_with_one_copy": (
         Archive,
@@ -86,10 +73,9 @@ PLANTED_BUGS = {
     "stale_leader_overwrites": (
         HeadStore,
         "swap_head",
-        "value = msgspec.json.encode(head)",
-        "value = msgspec.json.encode(head); _, expected_revision = await self.read_head()",
+        "entries = {",
+        "_, expected_revision = await self.read_head(); entries = {",
     ),
-    "recovery_skips_uploads": (Recovery, "_find_missing", "reply.entries", "()"),
     "recovery_skips_blobs": (Recovery, "_find_missing", "reply.blobs", "()"),
     "recovery_trusts_recovering_peers": (Recovery, "recover_data", "reply.ready", "True"),
     "recovery_counts_restarted_peers": (
@@ -120,16 +106,15 @@ PLANTED_BUGS = {
 
 # These need a rare pair of faults, so the search uses only this replica count and these kinds.
 FOCUSED_SEARCHES = {
-    # An upload must be stored and registered between the fence and the seal.
-    "append_ignores_fence": (3, ["partition"], "Fence reply"),
-    "commit_omits_lost_update": (3, ["damaged_trusted_disk"]),
-    "receipt_ignores_seal": (3, ["damaged_trusted_disk", "pause"]),
-    "commit_omits_unreadable_update": (3, ["corrupt_file", "kill"]),
+    "sum_omits_unreadable_update": (3, ["corrupt_file"]),
+    "sum_takes_damaged_copy": (3, ["corrupt_file"]),
+    "swap_ignores_revocations": (3, ["pause"], "swap request"),
+    "revocation_leaves_no_marker": (3, ["pause"], "swap request"),
     "superseded_acknowledgement_counts": (3, ["empty_disk"]),
     "incarnation_repeats": (3, ["empty_disk"]),
     "recovery_trusts_recovering_peers": (5, ["empty_disk", "partition"]),
     "recovery_counts_restarted_peers": (5, ["successive_empty_disks"], "Recover request"),
-    "recovery_skips_at_first_failure": (5, ["successive_empty_disks"], "ReadUpload request"),
+    "recovery_skips_at_first_failure": (5, ["successive_empty_disks"], "ReadBlob request"),
 }
 
 

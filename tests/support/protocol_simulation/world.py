@@ -1,25 +1,35 @@
 """One simulated run: a phase with faults, then a healthy one in which the fleet must converge."""
 
 import asyncio
+import contextlib
 import logging
 from collections import Counter
 from random import Random
 from unittest import mock
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.protocol import history
-from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.access import AccessControl, get_generation_key
+from mirabel.coordinator.box_commands import BoxCommands
+from mirabel.coordinator.commands import NO_PRECONDITION
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.protocol import archive, history
+from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.replica import UploadRefusedError
-from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.upload_log import RoundFencedError
+from mirabel.coordinator.registry import BoxRegistry
 from tests.support.protocol_simulation.checker import Checker, require
 from tests.support.protocol_simulation.event_loop import Process, VirtualTimeLoop
 from tests.support.protocol_simulation.faults import FAULT_KINDS, inject_fault
-from tests.support.protocol_simulation.machine import CALL_TIMEOUT_S, ROUND_PERIOD_S, Machine
+from tests.support.protocol_simulation.machine import (
+    CALL_TIMEOUT_S,
+    ROUND_PERIOD_S,
+    Machine,
+    SimulatedMetadata,
+)
 
 BOX_COUNT = 4
 BURST_STEP_COUNT = 30
 FAULT_PHASE_S = 6.0
+SETTLING_S = 3.5  # every pause, partition and restart of the faulty phase has then ended
 HEALING_TIMEOUT_S = 60.0
 
 
@@ -36,6 +46,8 @@ class World:
         self.random = random = Random(seed)
         self._single_fault = single_fault
         self._slow_label = slow_label
+        # Blobs then stay on a bare majority, so that a recovery's mistake loses one.
+        self.has_sparse_copies = bool(fault_kinds) or seed % 3 == 0
         self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
         self._fault_kinds = fault_kinds or self._fault_kinds
         self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])
@@ -54,13 +66,19 @@ class World:
         self.steps = []
         self.fault_counts = Counter()
         self._tasks = []
+        self._healed_time_s = float("inf")
+        self._checks_accepted = not single_fault and seed % 4 == 0  # it doubles a run's length
 
     def run(self):
         """Raise `ViolationError`, or whatever the product's code raised unexpectedly."""
         loop = VirtualTimeLoop(self.draw_delay)
         logging.disable(logging.ERROR)
         try:
-            with mock.patch.object(history, "PACKED_MANIFEST_COUNT", 2):
+            linger_s = None if self.has_sparse_copies else archive.STORE_LINGER_S
+            with (
+                mock.patch.object(history, "PACKED_MANIFEST_COUNT", 2),
+                mock.patch.object(archive, "STORE_LINGER_S", linger_s),
+            ):
                 loop.run_until_complete(self._run_phases())
         finally:
             self._cancel_tasks(loop)
@@ -136,6 +154,8 @@ class World:
         for index in range(BOX_COUNT):
             self.start_outside(self._run_box(f"box-{index}"))
         loop = asyncio.get_running_loop()
+        if not self._single_fault:
+            self.start_outside(self._revoke_boxes())
         if self._single_fault:
             await self._wait_until(lambda: self._has_commit_after(0), "the first round commits")
         else:
@@ -143,8 +163,13 @@ class World:
         self.is_faulty = False
         for process in self.processes:
             process.has_hung_threads = False
+        self._healed_time_s = loop.time() + SETTLING_S
         healed_round = self.checker.head.round if self.checker.head else 0
         await self._wait_until(lambda: self._has_commit_after(healed_round), "a round commits")
+        if self._checks_accepted:
+            await self._wait_until(lambda: self.checker.accepted, "an update is accepted")
+            healed_round = self.checker.head.round - 1
+            await self._wait_until(lambda: self._has_commit_after(healed_round), "a round commits")
         self.is_finished = True
         await self._wait_until(self.checker.has_converged, "the replicas store the same blobs")
 
@@ -164,42 +189,73 @@ class World:
                 return
         require(False, f"liveness: it never happened that {description}")
 
+    async def _revoke_boxes(self):
+        """The box then gets the new credential, as after an `enroll`."""
+        metadata = SimulatedMetadata(self, None)
+        commands = BoxCommands(metadata, AccessControl(b"secret", metadata), BoxRegistry(metadata))
+        while True:
+            await asyncio.sleep(self.random.uniform(0, 2 * ROUND_PERIOD_S))
+            if not self.is_faulty:
+                return
+            with contextlib.suppress(MetadataUnavailableError):
+                box_id = f"box-{self.random.randrange(BOX_COUNT)}"
+                await commands.revoke_box(box_id, NO_PRECONDITION)
+
     async def _run_box(self, box_id):
-        """Upload in every round, to several replicas at once, until there is a verdict."""
-        last_round, payload = 0, b""
+        """Upload in every round, to several replicas at once, and again after the round."""
+        entry, payload, base_version = None, b"", 0
         while not self.is_finished:
             await asyncio.sleep(self.random.uniform(0, ROUND_PERIOD_S / 2))
             head = self.checker.head
             if head is None:
                 continue
+            stored = self.metadata_entries.get(get_generation_key("box", box_id))
+            generation = int(stored.value) if stored else 0
+            if entry is not None and head.round > entry.round:  # for its receipt, or too late
+                self.start_outside(self._send_upload(entry, payload, base_version))
             is_wiped = self.is_faulty and self.random.random() < 0.1
-            if head.round > last_round or is_wiped:
-                last_round, payload = head.round, self.random.randbytes(16)
-            elif (head.round, box_id) in self.checker.receipts and self.random.random() < 0.8:
+            if (
+                entry is None
+                or (head.round, generation) != (entry.round, entry.generation)
+                or is_wiped
+            ):
+                payload, base_version = self.random.randbytes(16), head.current.version
+                digest = compute_digest(payload)
+                entry = UploadEntry(head.round, box_id, digest, len(payload), b"", generation)
+                self.checker.entries[digest] = entry
+            elif self.random.random() < 0.5:
                 continue
-            entry = UploadEntry(head.round, box_id, compute_digest(payload), len(payload), b"")
-            self.start_outside(self._send_upload(entry, payload, head.current.version))
+            self.start_outside(self._send_upload(entry, payload, base_version))
 
     async def _send_upload(self, entry, payload, base_version):
         async def handle_upload(replica):
+            """Return whether a receipt is due."""
             if replica.waiting_reason is not None:
                 raise UnavailableError(replica.waiting_reason)
-            if await replica.check_upload(entry.round, entry.box_id, entry.digest, base_version):
-                await replica.store_upload(None, entry, payload)
-                try:
-                    await replica.register_receipt(entry.round, entry.box_id, entry.digest)
-                except RoundFencedError as error:
-                    raise UnavailableError(str(error)) from None
+            if not await replica.check_upload(
+                entry.round, entry.box_id, entry.digest, base_version
+            ):
+                return True
+            try:
+                await replica.uploads.add_upload(entry, payload)
+            except OSError as error:
+                raise UnavailableError(str(error)) from None
+            await replica.forward_upload(entry, payload)
+            return False
 
         machine = self.random.choice(list(self.machines.values()))
+        is_healed = asyncio.get_running_loop().time() > self._healed_time_s
         try:
-            await self.call_replica(None, machine, "upload", handle_upload)
+            has_receipt = await self.call_replica(None, machine, "upload", handle_upload)
         except UnavailableError:
-            pass
+            return
         except UploadRefusedError:
             self.checker.observe_refusal(entry)
-        else:
+            return
+        if has_receipt:
             self.checker.observe_receipt(entry.round, entry.box_id, payload)
+        else:
+            self.checker.observe_acceptance(entry, is_healed)
 
     def _cancel_tasks(self, loop):
         """Unwind every task, including those of killed processes. Nothing is checked any more."""

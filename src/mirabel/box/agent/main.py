@@ -153,6 +153,7 @@ class Agent:
             drift=self._drift.create_status(time.monotonic()),
             hang_age_s=state.get_hang_age_s(),
             refuses_label_ids=state.has_refused_label_ids(),
+            announced_round=self._uploader.get_announced_round(),
         )
 
     def _accept_directive(self, directive: Directive) -> bool:

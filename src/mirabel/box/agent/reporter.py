@@ -20,7 +20,7 @@ from mirabel.scheduling.report_timing import (
     ReportPlanner,
     get_report_interval_s,
 )
-from mirabel.scheduling.upload_timing import get_backlog_limit_s
+from mirabel.scheduling.upload_timing import get_wait_limit_s
 from mirabel.security.credentials import read_credential
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import RefusedError, UnavailableError
@@ -47,7 +47,7 @@ class Reporter:
         self._is_urgent = is_urgent
         period_s = context.config.fleet.round_period_s
         self._interval_s = get_report_interval_s(period_s)
-        self._overdue_s = get_backlog_limit_s(period_s) + self._interval_s / 2
+        self._overdue_s = get_wait_limit_s(period_s) + self._interval_s / 2
         self._planner = ReportPlanner(period_s)
         self._polls = PollPlanner(period_s, random.random)
         self._witnesses = WitnessStore(context.config.data_dir, context.disk)

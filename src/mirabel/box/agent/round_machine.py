@@ -3,13 +3,14 @@
 The real agent and the simulator both drive it. Each method takes an event and returns effects,
 which the caller performs in order. The caller also calls `handle_timer` at `wake_time_s`.
 
-    TRAINING -> STORING -> SENDING -> FINISHED
-                             ^  |
-                             |  v
-                           SUSPENDED
+    TRAINING -> STORING -> SENDING -> ACCEPTED
+                             ^  |        |
+                             |  v        |
+                           SUSPENDED <---+
 
 A directive for a later round starts again at TRAINING. An update is durable before its first byte
-is sent, so every retry, on any replica and after any restart, carries the same bytes.
+is sent, so every retry, on any replica and after any restart, carries the same bytes. That copy
+is the only durable one: an accepted update is sent again if a directive shows that it was lost.
 
 A label is used up only by a counted update. `_record_counted` is that event, and nothing else moves
 `used_position`. The next round's training waits for the verdict on the stored update, so no label
@@ -23,20 +24,21 @@ from typing import NamedTuple
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
 from mirabel.common.files import Bytes
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import (
+    EARLY_ROUND_FRACTION,
     GRACE_MAX_S,
     UploadPlanner,
     UploadSchedule,
-    get_backlog_limit_s,
-    get_grace_limit_s,
+    get_grace_s,
+    get_wait_limit_s,
+    scale_to_period,
 )
 from mirabel.wire.boxes import Directive, UploadStatus
 from mirabel.wire.client import Upload
 
 # An upload continues this long after the coordinators can last have taken it, for the reply.
-RECEIPT_TIMEOUT_S = 2.0
-# A round that is shorter than this fraction of the period is an early commit.
-EARLY_ROUND_FRACTION = 0.75
+REPLY_TIMEOUT_S = 2.0
 # If a directive makes the upload due at once, the trainer still gets this long for its checkpoint.
 CHECKPOINT_TIMEOUT_S = 0.3
 
@@ -56,10 +58,11 @@ class StoreUpdate(NamedTuple):
 
 
 class SendUpload(NamedTuple):
-    """Retry until a receipt or a refusal. Answer with `finish_upload`."""
+    """Retry until it is accepted or refused. Answer with `finish_upload`."""
 
     upload: Upload
     expected_s: float
+    is_repeat: bool = False  # it was accepted before, so the replica may have it after all
 
 
 class CancelUpload(NamedTuple):
@@ -91,7 +94,7 @@ Effect = RecoverUpdate | StoreUpdate | SendUpload | CancelUpload | QueryUpload |
 class UploadOutcome(Enum):
     """The values are result codes."""
 
-    RECEIPT = "uploaded"
+    ACCEPTED = "uploaded"
     REFUSED = "refused"
     TOO_LATE = "unfinished"  # the box cannot tell whether its link or the replicas were slow
     UNREACHABLE = "unreachable"
@@ -102,6 +105,7 @@ class _Phase(Enum):
     STORING = auto()
     SENDING = auto()
     SUSPENDED = auto()  # until a directive shows that the round is still open
+    ACCEPTED = auto()  # the replicas hold it, unsynced
     FINISHED = auto()
 
 
@@ -141,7 +145,7 @@ class RoundMachine:
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
         self._pending_end_position = stored_end_position
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
-        self._has_receipt = self._has_resent = False  # the replicas may lose an update
+        self._was_accepted = False
         self._directive: Directive | None = None
         self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
@@ -161,13 +165,23 @@ class RoundMachine:
 
     def is_awaiting_directive(self, now_s: float) -> bool:
         """Whether a directive could still resume a suspended upload after the round's end."""
-        if self._phase is not _Phase.SUSPENDED:
+        if self._phase not in (_Phase.SUSPENDED, _Phase.ACCEPTED):
             return False
-        limit_s = get_backlog_limit_s(self._round_period_s)
-        if self._directive is None:
-            # A restarted agent assumes that the round ends at most `limit_s` after its start.
-            return now_s - self._agent_start_time_s < 2 * limit_s
-        return 0 < now_s - self._end_time_s < limit_s and not self._directive.frozen
+        limit_s = get_wait_limit_s(self._round_period_s)
+        if self._directive is None:  # the round ends at most one period after the agent's start
+            return now_s - self._agent_start_time_s < self._round_period_s + limit_s
+        # After an accepted upload, the usual poll hears of the commit unless there is an outage.
+        delay_s = get_report_interval_s(self._round_period_s) * (self._phase is _Phase.ACCEPTED)
+        silence_s = now_s - max(self._end_time_s, self._heard_time_s if delay_s else -math.inf)
+        is_open = now_s - self._end_time_s < limit_s and not self._directive.frozen
+        return is_open and silence_s > delay_s
+
+    def get_announced_round(self, log_end_position: int) -> int:
+        """Return the round that the box expects to send an update for, or 0."""
+        if self._phase is _Phase.TRAINING:
+            will_upload = log_end_position > self.used_position and not self._models.is_on_canary
+            return self.key.round if will_upload else 0
+        return 0 if self._phase is _Phase.FINISHED else self.key.round
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
@@ -190,8 +204,8 @@ class RoundMachine:
             self._recovery_time_min_s = now_s + min(CHECKPOINT_TIMEOUT_S, directive.remaining_s / 2)
         effects = [] if key == self.key else self._start_round(key)
         self._directive, self._heard_time_s, self._end_time_s = directive, now_s, end_time_s
-        if directive.lacks_update and self._has_receipt and not self._has_resent:
-            self._phase, self._has_resent = _Phase.SUSPENDED, True
+        if directive.lacks_update and self._phase is _Phase.ACCEPTED:
+            self._phase = _Phase.SUSPENDED
         return effects + self.handle_timer(now_s)
 
     def accept_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> list[Effect]:
@@ -221,13 +235,14 @@ class RoundMachine:
     def finish_upload(
         self, upload: Upload, outcome: UploadOutcome, duration_s: float
     ) -> list[Effect]:
-        has_receipt = outcome is UploadOutcome.RECEIPT
-        # A refusal, or a link that is down, says nothing about the link's rate.
-        if has_receipt or outcome is UploadOutcome.TOO_LATE:
-            self._planner.record_upload(len(upload.payload), duration_s, completed=has_receipt)
+        is_accepted = outcome is UploadOutcome.ACCEPTED
+        # A refusal, a link that is down or a repeat that sent nothing says nothing about the rate.
+        if (is_accepted or outcome is UploadOutcome.TOO_LATE) and not self._was_accepted:
+            self._planner.record_upload(len(upload.payload), duration_s, completed=is_accepted)
         if _get_key(upload) == self.key and self._phase is _Phase.SENDING:
-            self._phase, self.wake_time_s = _Phase.FINISHED, math.inf
-            self._has_receipt |= has_receipt
+            self._phase = _Phase.ACCEPTED if is_accepted else _Phase.FINISHED
+            self._was_accepted |= is_accepted
+            self.wake_time_s = math.inf
         return self._record_result(upload.round, outcome.value, upload.digest)
 
     def accept_status(self, upload: Upload, status: UploadStatus) -> list[Effect]:
@@ -239,9 +254,11 @@ class RoundMachine:
             if is_counted or status.state == "unknown":
                 self._record_counted()
         if is_counted:
-            return self._record_result(upload.round, UploadOutcome.RECEIPT.value, upload.digest)
+            return self._record_result(upload.round, UploadOutcome.ACCEPTED.value, upload.digest)
         if self.last_result.round == upload.round:
-            return []
+            was_accepted = self.last_result.code == UploadOutcome.ACCEPTED.value
+            is_omitted = status.state == "absent" or status.digest not in (None, upload.digest)
+            return self._record_result(upload.round, "late") if was_accepted and is_omitted else []
         return self._record_result(upload.round, "round_closed")
 
     def handle_timer(self, now_s: float) -> list[Effect]:
@@ -257,7 +274,7 @@ class RoundMachine:
         elif directive is not None and not directive.frozen:
             if self._phase is _Phase.TRAINING and now_s <= self._end_time_s:
                 return self._choose_update(directive, now_s)
-            is_open = now_s < self._get_upload_deadline_s() - RECEIPT_TIMEOUT_S
+            is_open = now_s < self._get_upload_deadline_s() - REPLY_TIMEOUT_S
             if upload is not None and self._phase is _Phase.SUSPENDED and is_open:
                 return self._start_sending(upload)
         return []
@@ -298,7 +315,7 @@ class RoundMachine:
                 effects.append(QueryUpload(upload))
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
         self._checkpoint, self._recovery = None, _Recovery.UNTRIED
-        self._has_receipt = self._has_resent = False
+        self._was_accepted = False
         return effects
 
     def _keep_checkpoint(self, checkpoint: Checkpoint, now_s: float, *, completed: bool) -> None:
@@ -350,13 +367,14 @@ class RoundMachine:
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
         self._phase, self.wake_time_s = _Phase.SENDING, self._get_upload_deadline_s()
-        return [SendUpload(upload, self._planner.estimate_transfer_s(len(upload.payload)))]
+        expected_s = self._planner.estimate_transfer_s(len(upload.payload))
+        return [SendUpload(upload, expected_s, self._was_accepted)]
 
     def _get_upload_deadline_s(self) -> float:
-        """A round that is still open after its end may be waiting for a backlog."""
-        period_s, end_time_s = self._round_period_s, self._end_time_s
-        grace_end_s = max(end_time_s, self._heard_time_s) + get_grace_limit_s(period_s)
-        return min(grace_end_s, end_time_s + get_backlog_limit_s(period_s)) + RECEIPT_TIMEOUT_S
+        """Past the round's end, an upload continues while directives show that it is open."""
+        period_s = self._round_period_s
+        silence_s = scale_to_period(period_s, 0.25, get_grace_s(period_s), 20.0)
+        return max(self._end_time_s, self._heard_time_s) + silence_s + REPLY_TIMEOUT_S
 
     def _record_result(
         self, round_number: int, code: str, digest: str | None = None

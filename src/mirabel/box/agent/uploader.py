@@ -80,6 +80,9 @@ class Uploader:
             ),
         )
 
+    def get_announced_round(self) -> int:
+        return self.machine.get_announced_round(pack_position(self._get_log_end()))
+
     def accept_directive(self, directive: Directive) -> None:
         now_s = time.monotonic()
         if directive.round != self.machine.key.round:
@@ -94,8 +97,8 @@ class Uploader:
                     self._tasks.create_task(self._recover_update(job))
                 case StoreUpdate(key, payload, end_position):
                     self._tasks.create_task(self._store_update(key, payload, end_position))
-                case SendUpload(upload, expected_s):
-                    self._send_task = self._tasks.create_task(self._send_upload(upload, expected_s))
+                case SendUpload():
+                    self._send_task = self._tasks.create_task(self._send_upload(*effect))
                 case CancelUpload(upload):
                     self._cancel_upload(upload)
                 case QueryUpload(upload):
@@ -164,9 +167,10 @@ class Uploader:
         else:
             self.perform_effects(self.machine.finish_store(upload, end_position))
 
-    async def _send_upload(self, upload: Upload, expected_s: float) -> None:
+    async def _send_upload(self, upload: Upload, expected_s: float, is_repeat: bool) -> None:
         try:
-            await self._context.client.upload_update(upload, expected_s)
+            if not (is_repeat and await self._is_held(upload)):
+                await self._context.client.upload_update(upload, expected_s)
         except RefusedError as error:
             logger.warning("upload_refused", extra={"round": upload.round, "error": str(error)})
             is_late = error.code == "round_closed"
@@ -175,7 +179,14 @@ class Uploader:
             )
             await self._record_refusal(upload)
         else:
-            self._finish_upload(upload, UploadOutcome.RECEIPT)
+            self._finish_upload(upload, UploadOutcome.ACCEPTED)
+
+    async def _is_held(self, upload: Upload) -> bool:
+        """The directive that asked for the update may be older than its arrival."""
+        with contextlib.suppress(UnavailableError):
+            status = await self._context.client.read_upload_status(upload)
+            return status.state not in ("unknown", "partial")
+        return False
 
     async def _record_refusal(self, upload: Upload) -> None:
         try:

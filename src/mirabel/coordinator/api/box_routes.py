@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
+from http import HTTPStatus
 
 import msgspec
 from aiohttp import web
@@ -16,7 +17,6 @@ from mirabel.coordinator.api.replies import (
     create_json_reply,
     parse_parameter,
 )
-from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.messages import UnavailableError
@@ -29,6 +29,7 @@ from mirabel.learning.exchange.variants import STABLE
 from mirabel.security.credentials import AuthorizationError, Identity
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
+    DEFERRED_RECEIPT_HEADER,
     DIGEST_HEADER,
     OFFSET_HEADER,
     Directive,
@@ -39,9 +40,6 @@ from mirabel.wire.boxes import (
 )
 
 REPORT_BYTES_MAX = 16 << 10
-# The revocation check is retried this long, which covers an election in the metadata store.
-CONFIRM_TIMEOUT_S = 2.0
-DISCARD_TIMEOUT_S = 5.0
 
 _REPORT_DECODER = msgspec.msgpack.Decoder(Report)
 
@@ -96,7 +94,7 @@ class BoxRoutes:
             model=pointer,
             guidance=node.guidance.guidance,
             signature=node.witnesses.sign_version(state.model) if lacks_witness else None,
-            lacks_update=self._replica.is_upload_lost(state.round, report.box_id),
+            lacks_update=self._replica.find_valid_upload(state.round, report.box_id) is None,
         )
         return web.Response(body=msgspec.msgpack.encode(directive))
 
@@ -176,22 +174,30 @@ class BoxRoutes:
             yield head, version
 
     async def _put_update(self, request: web.Request) -> web.Response:
-        node = self._node
-        try:
-            identity = await self._node.authenticate(request, "box")
-            claim = _parse_claim(request, await node.ingest.read_update_bytes_max())
-            _check_owner(identity, claim.box_id)
-            with node.ingest.track_request(claim.box_id), send_interim_replies(request):
-                node.check_ready()
-                if node.peers.states and (fault := node.get_disk_fault()):
-                    raise UnavailableError(f"{node.config.id} takes no uploads: {fault}")
-                await self._confirm_identity(identity)
-                await node.ingest.receive_upload(request, claim)
-        except EXPECTED_ERRORS as error:
-            node.monitor.observe_upload(classify_error(error)[1], 0)
-            raise
-        node.monitor.observe_upload("stored", claim.size)
+        node, ingest = self._node, self._node.ingest
+        with send_interim_replies(request):
+            try:
+                identity = await node.authenticate(request, "box")
+                claim = _parse_claim(request, await ingest.read_update_bytes_max(), identity)
+                with ingest.track_request(claim.box_id):
+                    self._check_accepting()
+                    has_receipt = await ingest.receive_upload(request, claim)
+            except EXPECTED_ERRORS as error:
+                node.monitor.observe_upload(classify_error(error)[1], 0)
+                raise
+            node.monitor.observe_upload("stored", claim.size)
+            if not has_receipt and DEFERRED_RECEIPT_HEADER in request.headers:
+                status = await self._replica.get_upload_status(claim.round, claim.box_id)
+                return create_json_reply(status, HTTPStatus.ACCEPTED)
+            if not has_receipt:  # a box of 0.4.0 takes any success for a receipt
+                await ingest.wait_for_receipt(request, claim, self._check_accepting)
         return create_json_reply(Receipt(claim.round, claim.box_id, claim.digest))
+
+    def _check_accepting(self) -> None:
+        node = self._node
+        node.check_ready()
+        if node.peers.states and (fault := node.get_disk_fault()):
+            raise UnavailableError(f"{node.config.id} takes no uploads: {fault}")
 
     async def _get_upload_status(self, request: web.Request) -> web.Response:
         identity = await self._node.authenticate(request, "box", "operator")
@@ -204,16 +210,6 @@ class BoxRoutes:
         if status.state == "unknown" and (file := spool.get_resumable(round_number, box_id)):
             status = UploadStatus("partial", file.digest, await spool.count_received_bytes(file))
         return create_json_reply(status)
-
-    async def _confirm_identity(self, identity: Identity) -> None:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + CONFIRM_TIMEOUT_S
-        while True:
-            try:
-                return await self._node.access.confirm(identity)
-            except MetadataUnavailableError:
-                if loop.time() > deadline:
-                    raise
 
 
 def _check_owner(identity: Identity, box_id: str) -> None:
@@ -228,7 +224,7 @@ def _parse_upload_path(request: web.Request) -> tuple[int, str]:
     )
 
 
-def _parse_claim(request: web.Request, bytes_max: int) -> UploadClaim:
+def _parse_claim(request: web.Request, bytes_max: int, identity: Identity) -> UploadClaim:
     headers = request.headers
     offset = parse_parameter(OFFSET_HEADER, headers.get(OFFSET_HEADER, "0"), NonNegativeInt)
     size = offset + get_content_length(request, bytes_max)
@@ -238,10 +234,13 @@ def _parse_claim(request: web.Request, bytes_max: int) -> UploadClaim:
             "wrong_size",
             f"the update has {size} bytes, expected 1 to {bytes_max}",
         )
-    return UploadClaim(
+    claim = UploadClaim(
         *_parse_upload_path(request),
         parse_parameter(DIGEST_HEADER, headers.get(DIGEST_HEADER), Digest),
         parse_parameter(BASE_VERSION_HEADER, headers.get(BASE_VERSION_HEADER), PositiveInt),
         offset,
         size,
+        identity.generation,
     )
+    _check_owner(identity, claim.box_id)
+    return claim

@@ -34,18 +34,12 @@ class _Lease:
     deadline_s: float
     timeout: asyncio.Timeout | None = None  # of the command that runs under it
     body_prefix: io.BytesIO = field(default_factory=io.BytesIO)  # the parts that precede it
-    has_body_parts: bool = False  # set when the first part begins to arrive
 
 
 class CommandLeases:
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
         self._leases: dict[str, _Lease] = {}
-
-    @property
-    def has_body_parts(self) -> bool:
-        """Whether a command with a large body is arriving or running."""
-        return any(lease.has_body_parts for lease in self._leases.values())
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -93,7 +87,7 @@ class CommandLeases:
     async def _append_body_part(self, request: web.Request) -> web.Response:
         await self._renew_lease(request)
         lease = self._get_lease(request.headers[LEASE_HEADER])
-        lease.has_body_parts, prefix = True, lease.body_prefix
+        prefix = lease.body_prefix
         prefix.write(await read_large_body(request, BODY_BYTES_MAX - prefix.tell()))
         return await self._renew_lease(request)
 

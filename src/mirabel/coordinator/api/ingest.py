@@ -1,15 +1,16 @@
-"""An upload's path from a box's connection to its receipt.
+"""An upload's path from a box's connection to the live replicas, and the wait for its receipt.
 
 Every upload is received into a spool file, where it holds no memory and can resume. Complete ones
-are read, verified and stored on a majority in the order of their completion.
+are read, validated and forwarded in the order of their completion.
 """
 
 import asyncio
 import contextlib
 import math
-from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,27 +20,25 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.peer_client import forward_from_file
 from mirabel.coordinator.api.replies import RequestError
-from mirabel.coordinator.api.upload_progress import UploadProgress
+from mirabel.coordinator.closing_rule import UploadActivity
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.quorum import NoQuorumError
+from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.protocol.replica import Replica
-from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.spool import UploadSpool, read_spooled
-from mirabel.coordinator.storage.upload_log import RoundFencedError
+from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, read_spooled
 from mirabel.coordinator.transport.frontend import Frontend
-from mirabel.learning.exchange.updates import get_update_bytes_max
+from mirabel.coordinator.transport.transfers import COLLECTION_TIMEOUT_S
+from mirabel.learning.exchange.updates import InvalidUpdateError, get_update_bytes_max
 
-# An upload holds its memory until it is on a majority of the disks.
+# An upload holds its memory until it has been forwarded.
 MEMORY_BYTES_MAX = 128 << 20
-VERIFICATION_THREAD_COUNT = 3  # apart from the default threads, which the log and the peers need
+VERIFICATION_THREAD_COUNT = 3  # apart from the default threads, which the close and the peers need
 REQUESTS_PER_BOX_MAX = 16
-# A box retries a failed attempt within this time, so the attempt counts as in flight until then.
-RETRY_WINDOW_S = 1.0
-# A fenced upload waits this long for the manifest, which may list an earlier attempt.
-DECISION_TIMEOUT_S = 5.0
-# Uploads that wait this long without a break for a disk, a peer or etcd are a backlog.
+# A request that waits for its receipt checks this often that the replica can still give one.
+RECEIPT_POLL_INTERVAL_S = 1.0
+STARTED_BOX_COUNT_MAX = 1024  # bounds the size of a heartbeat
+LISTING_LEAD_S = 1.0  # heartbeats list the started uploads from this long before the round's end
+# Uploads that wait this long without a break for a disk or a peer are a backlog.
 PROCESSING_DURATION_MAX_S = 0.5
 
 
@@ -50,6 +49,7 @@ class UploadClaim(NamedTuple):
     base_version: int
     offset: int
     size: int  # of the whole update
+    generation: int  # of the box's credential
 
 
 class Ingest:
@@ -59,23 +59,22 @@ class Ingest:
         self._replica = replica
         self._aggregator = aggregator
         self.spool = spool
-        self.progress = UploadProgress(spool)
         self._frontend = frontend
-        self._peer_transfer_count = 0
         self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
         self._update_bytes_max = get_update_bytes_max(aggregator.get_model(None))
         self._reserved_bytes = 0
         self._memory_queue = asyncio.Lock()
         self._has_released_memory = asyncio.Event()
         self._request_counts: Counter[str] = Counter()
-        self._retries_expected_until = 0.0
+        self._receipt_waits: dict[str, deque[object]] = {}  # by box, the newest requests
+        self._failed_at = -math.inf  # of an attempt that its box will repeat
+        self._started: tuple[int, set[str]] = (0, set())  # a round, and its uploads not held yet
         self._processing_count = 0  # of the requests that are not waiting for their own bodies
         self._processing_since = math.inf
 
     @property
     def has_uploads_in_flight(self) -> bool:
-        now = asyncio.get_running_loop().time()
-        return bool(self._request_counts) or now < self._retries_expected_until or self.has_backlog
+        return bool(self._request_counts) or self.has_backlog
 
     @property
     def has_backlog(self) -> bool:
@@ -83,17 +82,27 @@ class Ingest:
         duration_s = asyncio.get_running_loop().time() - self._processing_since
         return duration_s > PROCESSING_DURATION_MAX_S or self._frontend.has_backlog
 
-    @property
-    def is_receiving_from_peers(self) -> bool:
-        return self._peer_transfer_count > 0
-
-    @contextlib.contextmanager
-    def track_peer_transfer(self) -> Iterator[None]:
-        self._peer_transfer_count += 1
-        try:
-            yield
-        finally:
-            self._peer_transfer_count -= 1
+    def describe_activity(self, failed_at: float) -> UploadActivity:
+        """`failed_at` is the time of the latest failure that moved boxes."""
+        view, uploads = self._replica.view, self._replica.uploads
+        now, round_number = asyncio.get_running_loop().time(), view.head.round if view.head else 0
+        held_ids, started_ids = uploads.get_uploads(round_number).keys(), set[str]()
+        if self._started[0] == round_number and view.get_remaining_s() < LISTING_LEAD_S:
+            started_ids = {box_id for box_id in self._started[1] if box_id not in held_ids}
+            self._started = (round_number, started_ids)
+        # The kernel collects a slow body's bytes for a while before it delivers them.
+        receive_idle_s = self._frontend.receive_idle_s - COLLECTION_TIMEOUT_S * bool(
+            self._request_counts
+        )
+        idle_s = min(receive_idle_s, now - max(uploads.added_at, self._failed_at))
+        has_queue = self.has_backlog
+        return UploadActivity(
+            held_count=len(held_ids),
+            started_box_ids=tuple(islice(started_ids, STARTED_BOX_COUNT_MAX)),
+            has_queue=has_queue,
+            idle_s=0.0 if has_queue or self._processing_count else max(idle_s, 0.0),
+            failure_age_s=now - failed_at,
+        )
 
     @contextlib.contextmanager
     def _change_processing_count(self, change: int) -> Iterator[None]:
@@ -119,7 +128,7 @@ class Ingest:
             with self._change_processing_count(1):
                 yield
         except (UnavailableError, MetadataUnavailableError, OSError):
-            self._retries_expected_until = asyncio.get_running_loop().time() + RETRY_WINDOW_S
+            self._failed_at = asyncio.get_running_loop().time()
             raise
         finally:
             self._request_counts[box_id] -= 1
@@ -128,50 +137,56 @@ class Ingest:
 
     async def read_update_bytes_max(self) -> int:
         """Return the largest update size of any model so far."""
-        details = await self._replica.versions.read_details(self._replica.view.get_head().current)
-        model = self._aggregator.get_model(*details.architecture)
+        architecture = await self._replica.read_architecture(self._replica.view.get_head())
+        model = self._aggregator.get_model(*architecture)
         self._update_bytes_max = max(self._update_bytes_max, get_update_bytes_max(model))
         return self._update_bytes_max
 
-    async def receive_upload(self, request: web.Request, claim: UploadClaim) -> None:
-        """Return once a receipt is due."""
+    async def receive_upload(self, request: web.Request, claim: UploadClaim) -> bool:
+        """Return `True` if a receipt is due, or `False` once the box's update is held."""
         if not await self._check_claim(claim):
-            return
-        head = self._replica.view.get_head()
-        # A box whose receipt was lost resumes at the end, and the spool no longer has its file.
-        if claim.offset == claim.size and await self._replica.has_receipt(
-            claim.round, claim.box_id, claim.digest
-        ):
-            return
+            return True
+        held = self._replica.find_valid_upload(claim.round, claim.box_id)
+        # A box whose reply was lost resumes at the end, and the spool no longer has that file.
+        if claim.offset == claim.size and held is not None and held.digest == claim.digest:
+            return False
+        if self._started[0] < claim.round:
+            self._started = (claim.round, set())
+        self._started[1].add(claim.box_id)
         try:
             await self._receive_body(request, claim)
-            await self._replica.register_receipt(claim.round, claim.box_id, claim.digest)
-            return
-        except NoQuorumError as error:
-            if "fenced" not in error.refusal_codes:
+        except InvalidUpdateError:
+            self._started[1].discard(claim.box_id)
+            raise
+        except (FileNotFoundError, UnavailableError):
+            if self._replica.view.get_head().round == claim.round:  # no close has pruned the spool
                 raise
-        except RoundFencedError:
-            pass
-        except FileNotFoundError:
-            if self._replica.view.get_head().round == claim.round:  # the spool was not pruned
-                raise
-        # Waiting outside the handlers releases the traceback, and with it the upload's buffer.
-        await self._replica.view.wait_for_change(head, DECISION_TIMEOUT_S)
-        if await self._check_claim(claim):
-            raise UnavailableError(f"round {claim.round} is closing")
+        return not await self._check_claim(claim)
+
+    async def wait_for_receipt(
+        self, request: web.Request, claim: UploadClaim, check_ready: Callable[[], None]
+    ) -> None:
+        """Return once a manifest lists the update. After a 503, its box sends it again."""
+        await self._frontend.end_backlog(request)
+        view, token = self._replica.view, object()
+        waits = self._receipt_waits.setdefault(claim.box_id, deque(maxlen=REQUESTS_PER_BOX_MAX))
+        waits.append(token)
+        while token in waits:
+            head = view.get_head()
+            if not await self._check_claim(claim):
+                return
+            check_ready()
+            if view.head is head and not self._replica.find_valid_upload(claim.round, claim.box_id):
+                raise UnavailableError(f"this replica no longer holds update {claim.digest}")
+            await view.wait_for_change(head, RECEIPT_POLL_INTERVAL_S)
+        raise RequestError(429, "too_many_requests", f"{claim.box_id} has sent later uploads")
 
     async def _check_claim(self, claim: UploadClaim) -> bool:
         return await self._replica.check_upload(
             claim.round, claim.box_id, claim.digest, claim.base_version
         )
 
-    def _check_fence(self, claim: UploadClaim) -> None:
-        """Reading uploads that are too late would slow the close down."""
-        if claim.round <= self._replica.uploads.fenced_round:
-            raise RoundFencedError
-
     async def _receive_body(self, request: web.Request, claim: UploadClaim) -> None:
-        self._check_fence(claim)
         spool, offset = self.spool, claim.offset
         with spool.open_file(claim.round, claim.box_id, claim.digest, offset > 0) as file:
             if offset and offset > (byte_count := await spool.count_received_bytes(file)):
@@ -179,10 +194,7 @@ class Ingest:
                 raise RequestError(416, "wrong_offset", message)
             try:
                 if offset < claim.size:
-                    with (
-                        self._change_processing_count(-1),
-                        self.progress.track_transfer(file, offset, claim.size),
-                    ):
+                    with self._change_processing_count(-1):
                         await self._frontend.save_body(request, file.path, offset, is_from_box=True)
             except OSError as error:
                 if not isinstance(error, ConnectionError | TimeoutError):
@@ -208,22 +220,30 @@ class Ingest:
             self._has_released_memory.set()
 
     async def _store_file(self, claim: UploadClaim, path: Path) -> None:
-        self._check_fence(claim)
         head = self._replica.view.get_head()
         if head.round != claim.round:  # the base, which defines the update's shape, has changed
-            raise RoundFencedError
-        architecture = (await self._replica.versions.read_details(head.current)).architecture
-        payload, summary = await asyncio.get_running_loop().run_in_executor(
+            raise UnavailableError(f"round {claim.round} is closed")
+        architecture = await self._replica.read_architecture(head)
+        # Cancellation does not stop the thread, and its file must not escape the index.
+        entry, payload, file = await asyncio.shield(self._keep_upload(architecture, claim, path))
+        if file is not None:
+            await self._replica.uploads.presum_upload(entry, payload)
+        with forward_from_file(file):
+            await self._replica.forward_upload(entry, payload)
+
+    async def _keep_upload(
+        self, architecture: Architecture, claim: UploadClaim, path: Path
+    ) -> tuple[UploadEntry, memoryview, Path | None]:
+        """The last result is the file of the payload, unless an earlier attempt's is held."""
+        entry, payload, file = await asyncio.get_running_loop().run_in_executor(
             self._executor, self._read_verified, architecture, claim, path
         )
-        entry = UploadEntry(claim.round, claim.box_id, claim.digest, claim.size, summary)
-        with forward_from_file(path):
-            await self._replica.store_upload(architecture, entry, payload)
+        is_new = self._replica.uploads.index_upload(entry, file)
+        return entry, payload, file.path if is_new else None
 
     def _read_verified(
         self, architecture: Architecture, claim: UploadClaim, path: Path
-    ) -> tuple[memoryview, bytes]:
-        """Return the payload and its summary. A later write to `path` changes neither."""
+    ) -> tuple[UploadEntry, memoryview, CompleteFile]:
         payload = read_spooled(path, 0, claim.size)
         if (digest := compute_digest(payload)) != claim.digest:
             # The spooled prefix may be at fault, and 416 makes the box start again.
@@ -232,4 +252,8 @@ class Ingest:
                 "wrong_digest",
                 f"the body's digest is {digest}, expected {claim.digest}",
             )
-        return payload, self._aggregator.summarize_update(architecture, payload)
+        summary = self._aggregator.summarize_update(architecture, payload)
+        entry = UploadEntry(
+            claim.round, claim.box_id, claim.digest, claim.size, summary, claim.generation
+        )
+        return entry, payload, self.spool.keep_file(path, 0, claim.size)

@@ -22,21 +22,19 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.common.files import Bytes, compute_digest
-from mirabel.common.structs import Message
 from mirabel.coordinator.api.partial_blobs import PartialBlobs
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.peers import create_peer_headers
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
 from mirabel.coordinator.protocol.messages import (
-    Append,
     ReadBlob,
     ReadUpload,
     RefusalError,
     Reply,
     Request,
     StoreBlob,
-    Sum,
+    StoreUpload,
     UnavailableError,
 )
 from mirabel.coordinator.transport.frontend import Frontend
@@ -44,7 +42,7 @@ from mirabel.security.credentials import AuthorizationError
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
-APPEND_PATH = "/v1/replica/appends"  # a list of `Append`, and their payloads in that order
+UPLOAD_PATH = "/v1/replica/uploads"  # a `StoreUpload`, whose payload a worker writes to a file
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its bytes have arrived
 FRAME_BYTES_MAX = 1 << 30
@@ -60,17 +58,12 @@ REQUIRED_PEER_TIMEOUT_S = 6.0
 CALL_TIMEOUT_S = 60.0
 
 _LENGTH = struct.Struct("<I")
-_forwarded_file = ContextVar[Path]("forwarded_file")
-
-
-class AppendResult(Message, frozen=True, array_like=True):
-    reply: Reply | None
-    refusal: ErrorReply | None = None
+_forwarded_file = ContextVar[Path | None]("forwarded_file", default=None)
 
 
 @contextlib.contextmanager
-def forward_from_file(path: Path) -> Iterator[None]:
-    """Send an `Append` inside this block. `path` has its payload, which a worker reads there."""
+def forward_from_file(path: Path | None) -> Iterator[None]:
+    """Send a `StoreUpload` inside this block. A worker reads its payload from any `path`."""
     token = _forwarded_file.set(path)
     try:
         yield
@@ -104,7 +97,7 @@ class PeerState:
     answered_at: float = -math.inf
     is_same_cluster: bool = False  # as of its last reply
     call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
-    large_append_digests: deque[str] = field(default_factory=lambda: deque(maxlen=1024))  # recent
+    large_upload_digests: deque[str] = field(default_factory=lambda: deque(maxlen=1024))  # recent
 
 
 class PeerClient:
@@ -134,17 +127,17 @@ class PeerClient:
         self, replica_id: str, request: Request, payload: Bytes = b""
     ) -> tuple[Reply, Bytes]:
         async with self._bound_call(replica_id) as restart_timeout:
-            if isinstance(request, Append):
+            if isinstance(request, StoreUpload):
                 # The first attempt takes the workers' route, which is faster but cannot resume.
-                sent_digests = self.states[replica_id].large_append_digests
+                sent_digests = self.states[replica_id].large_upload_digests
                 if len(payload) >= RESUMED_BYTES_MIN:
                     if request.entry.digest in sent_digests:
                         return await self._store_content(
                             replica_id, request, payload, restart_timeout
                         )
                     sent_digests.append(request.entry.digest)
-                return await self._send_append(replica_id, request, payload), b""
-            if isinstance(request, ReadBlob | ReadUpload | Sum):
+                return await self._send_upload(replica_id, request, payload), b""
+            if isinstance(request, ReadBlob | ReadUpload):
                 return await self._read_content(replica_id, request, restart_timeout)
             if isinstance(request, StoreBlob) and len(payload) >= RESUMED_BYTES_MIN:
                 return await self._store_content(replica_id, request, payload, restart_timeout)
@@ -184,7 +177,7 @@ class PeerClient:
         return state.heartbeat
 
     async def _read_content(
-        self, replica_id: str, request: ReadBlob | ReadUpload | Sum, on_progress: Callable[[], None]
+        self, replica_id: str, request: ReadBlob | ReadUpload, on_progress: Callable[[], None]
     ) -> tuple[Reply, Bytes]:
         """Repeat a cut transfer at once if it got further than the previous one."""
         key = compute_digest(msgspec.msgpack.encode(request))
@@ -206,12 +199,12 @@ class PeerClient:
     async def _store_content(
         self,
         replica_id: str,
-        request: StoreBlob | Append,
+        request: StoreBlob | StoreUpload,
         payload: Bytes,
         on_progress: Callable[[], None],
     ) -> tuple[Reply, Bytes]:
         """Repeat a cut transfer at once if it got further than the previous one."""
-        digest = request.entry.digest if isinstance(request, Append) else request.key.digest
+        digest = request.entry.digest if isinstance(request, StoreUpload) else request.key.digest
 
         async def fetch_offset() -> int:
             offset = 0
@@ -219,7 +212,7 @@ class PeerClient:
                 offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, digest, b"", int)
             return offset
 
-        may_have_prefix = isinstance(request, Append) or len(payload) >= OFFSET_QUERY_BYTES_MIN
+        may_have_prefix = isinstance(request, StoreUpload) or len(payload) >= OFFSET_QUERY_BYTES_MIN
         path, offset = (
             f"{CALL_PATH}?digest={digest}",
             await fetch_offset() if may_have_prefix else 0,
@@ -237,17 +230,14 @@ class PeerClient:
                 if offset <= previous_offset:
                     raise
 
-    async def _send_append(self, replica_id: str, request: Append, payload: Bytes) -> Reply:
-        url, prefix = self.states[replica_id].url + APPEND_PATH, encode_frame_header([request])
+    async def _send_upload(self, replica_id: str, request: StoreUpload, payload: Bytes) -> Reply:
+        url, prefix = self.states[replica_id].url + UPLOAD_PATH, encode_frame_header(request)
         with _convert_errors(replica_id):
             response = await self._frontend.post_file(
                 url, self._headers, prefix, _forwarded_file.get(), payload
             )
-            result: AppendResult = _decode_response(*response, tuple[AppendResult])[0][0]
-        if result.reply is None:
-            refusal = result.refusal or ErrorReply("unavailable", "the peer gave no reason")
-            raise RefusalError(refusal.code, refusal.error)
-        return result.reply
+            reply: Reply = _decode_response(*response, Reply)[0]
+        return reply
 
     @contextlib.asynccontextmanager
     async def _bound_call(self, replica_id: str) -> AsyncIterator[Callable[[], None]]:

@@ -12,12 +12,11 @@ from mirabel.common.files import Bytes, compute_digest
 from mirabel.common.structs import NonNegativeInt
 from mirabel.coordinator.api.bodies import get_content_length, read_large_body
 from mirabel.coordinator.api.peer_client import (
-    APPEND_PATH,
     BLOB_OFFSET_PATH,
     CALL_PATH,
     FRAME_BYTES_MAX,
     HEARTBEAT_PATH,
-    AppendResult,
+    UPLOAD_PATH,
     decode_frame,
     decode_frame_header,
     encode_frame_header,
@@ -26,12 +25,11 @@ from mirabel.coordinator.api.replies import RequestError, parse_parameter
 from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol.messages import Append, RefusalError, Request, StoreBlob
-from mirabel.coordinator.storage.spool import read_spooled
+from mirabel.coordinator.protocol.messages import Request, StoreBlob, StoreUpload, UploadEntry
+from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, read_spooled
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.coordinator.transport.transfers import send_frame
 from mirabel.security.credentials import verify_authorization
-from mirabel.wire.boxes import ErrorReply
 
 VERIFICATION_THREAD_COUNT = 2
 
@@ -39,13 +37,13 @@ VERIFICATION_THREAD_COUNT = 2
 class PeerRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify-appends")
+        self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify-copies")
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.post(CALL_PATH, self._post_call),
             web.post(BLOB_OFFSET_PATH, self._post_blob_offset),
-            web.post(APPEND_PATH, self._post_append),
+            web.post(UPLOAD_PATH, self._post_upload),
             web.post(HEARTBEAT_PATH, self._post_heartbeat),
         ]
 
@@ -54,12 +52,14 @@ class PeerRoutes:
             message, payload = await self._read_resumable_frame(request, digest)
         else:
             message, payload = await self._read_frame(request, Request)
-        if isinstance(message, Append | StoreBlob):
-            digest = message.entry.digest if isinstance(message, Append) else message.key.digest
+        if isinstance(message, StoreUpload | StoreBlob):
+            digest = (
+                message.entry.digest if isinstance(message, StoreUpload) else message.key.digest
+            )
             await asyncio.to_thread(_check_digest, payload, digest)
         reply, content = await self._node.replica.acceptor.handle_request(message, payload)
         if prefix_digest := request.query.get("prefix"):
-            # The caller has that part from a cut transfer, unless a sum has come out differently.
+            # The caller has that part from a cut transfer.
             offset = parse_parameter("offset", request.query.get("offset"), NonNegativeInt)
             view = memoryview(content)
             if await asyncio.to_thread(compute_digest, view[:offset]) == prefix_digest:
@@ -71,28 +71,32 @@ class PeerRoutes:
         offset = len(self._node.peers.partial_blobs.get_prefix(digest))
         return web.Response(body=encode_frame_header(offset))
 
-    async def _post_append(self, request: web.Request) -> web.Response:
+    async def _post_upload(self, request: web.Request) -> web.Response:
         await self._verify_replica(request)
         cancel_on_disconnect()  # only the sender's reservation bounds the payload's memory
         size = get_content_length(request, FRAME_BYTES_MAX)
         if not size:
             raise RequestError(400, "wrong_size", "the frame is empty")
-        with self._node.ingest.spool.create_temporary_path() as path:
-            with self._node.ingest.track_peer_transfer():
-                await self._node.frontend.save_body(request, path, 0, is_from_box=False)
-            upload = await asyncio.wrap_future(self._executor.submit(_read_append, path, size))
-        return web.Response(body=encode_frame_header([await self._try_append(*upload)]))
+        spool, replica = self._node.ingest.spool, self._node.replica
+        with spool.create_temporary_path() as path:
+            await self._node.frontend.save_body(request, path, 0, is_from_box=False)
+            # Cancellation does not stop the thread, and its file must not escape the index.
+            entry, payload, is_new = await asyncio.shield(self._keep_upload(spool, path, size))
+        if is_new:
+            await replica.uploads.presum_upload(entry, payload)
+        reply, _ = await replica.acceptor.handle_request(StoreUpload(entry), payload)
+        return web.Response(body=encode_frame_header(reply))
+
+    async def _keep_upload(
+        self, spool: UploadSpool, path: Path, size: int
+    ) -> tuple[UploadEntry, Bytes, bool]:
+        reading = self._executor.submit(_read_upload, spool, path, size)
+        entry, payload, file = await asyncio.wrap_future(reading)
+        return entry, payload, self._node.replica.uploads.index_upload(entry, file)
 
     async def _post_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat, _ = await self._read_frame(request, Heartbeat)
         return web.Response(body=encode_frame_header(self._node.answer_heartbeat(heartbeat)))
-
-    async def _try_append(self, append: Append, payload: Bytes) -> AppendResult:
-        try:
-            reply, _ = await self._node.replica.acceptor.handle_request(append, payload)
-        except RefusalError as error:
-            return AppendResult(None, ErrorReply(error.code, str(error)))
-        return AppendResult(reply)
 
     async def _read_frame(self, request: web.Request, message_type: Any) -> tuple[Any, bytes]:
         await self._verify_replica(request)
@@ -100,12 +104,9 @@ class PeerRoutes:
 
     async def _read_resumable_frame(self, request: web.Request, digest: str) -> tuple[Any, bytes]:
         await self._verify_replica(request)
-        with (
-            self._node.ingest.track_peer_transfer(),
-            self._node.peers.partial_blobs.track_transfer(digest) as transfer,
-        ):
+        with self._node.peers.partial_blobs.track_transfer(digest) as transfer:
             frame = await read_large_body(request, FRAME_BYTES_MAX, transfer.frame)
-        message, payload = decode_frame(frame, StoreBlob | Append)
+        message, payload = decode_frame(frame, StoreBlob | StoreUpload)
         return message, transfer.prefix[: message.offset] + payload
 
     async def _verify_replica(self, request: web.Request) -> None:
@@ -118,16 +119,18 @@ class PeerRoutes:
             await node.membership.verify_cluster(peer_id, headers.get(CLUSTER_HEADER))
 
 
-def _read_append(path: Path, size: int) -> tuple[Append, Bytes]:
+def _read_upload(
+    spool: UploadSpool, path: Path, size: int
+) -> tuple[UploadEntry, Bytes, CompleteFile]:
     """Return the verified upload of a spooled frame."""
     with path.open("rb", buffering=0) as file:
-        append: Append = decode_frame_header(file, tuple[Append])[0]
+        entry: UploadEntry = decode_frame_header(file, StoreUpload).entry
         offset = file.tell()
-    if size - offset != append.entry.size:
+    if size - offset != entry.size:
         raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entry")
-    payload = read_spooled(path, offset, append.entry.size)
-    _check_digest(payload, append.entry.digest)
-    return append, payload
+    payload = read_spooled(path, offset, entry.size)
+    _check_digest(payload, entry.digest)
+    return entry, payload, spool.keep_file(path, offset, entry.size)
 
 
 def _check_digest(payload: Bytes, expected_digest: str) -> None:

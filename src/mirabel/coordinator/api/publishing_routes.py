@@ -4,7 +4,6 @@ import asyncio
 import functools
 
 from aiohttp import hdrs, web
-from aiohttp.typedefs import Handler
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import PositiveInt
@@ -38,30 +37,18 @@ class PublishingRoutes:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/architecture", self._get_architecture),
-            web.post("/v1/admin/publish", self._track_command(self._post_model)),
-            web.post("/v1/admin/promote", self._track_command(self._post_promotion)),
-            web.post("/v1/admin/rollback/{version}", self._track_command(self._post_rollback)),
+            web.post("/v1/admin/publish", self._post_model),
+            web.post("/v1/admin/promote", self._post_promotion),
+            web.post("/v1/admin/rollback/{version}", self._post_rollback),
             web.post("/v1/admin/gate-data", self._post_gate_data),
         ]
-
-    def _track_command(self, handler: Handler) -> Handler:
-        """Authorize each request, and count it in `version_command_count` while `handler` runs."""
-
-        async def run_command(request: web.Request) -> web.StreamResponse:
-            await self._node.authorize_change(request)
-            self._node.version_command_count += 1
-            try:
-                return await handler(request)
-            finally:
-                self._node.version_command_count -= 1
-
-        return run_command
 
     async def _get_architecture(self, request: web.Request) -> web.Response:
         await self._node.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), "operator")
         return create_json_reply(await self._read_known_spec())
 
     async def _post_model(self, request: web.Request) -> web.Response:
+        await self._node.authorize_change(request)
         content = await read_command_body(request)
         tag = _parse_canary_tag(request)
         head, _ = await self._replica.head_store.read_existing_head()
@@ -78,12 +65,14 @@ class PublishingRoutes:
         return create_command_reply(request, publication, (await self._read_known_spec()).tasks)
 
     async def _post_promotion(self, request: web.Request) -> web.Response:
+        await self._node.authorize_change(request)
         await self._replica.operations.promote_canary(
             parse_precondition(request), self._create_check(request)
         )
         return create_json_reply(await self._describe_publication("promote", None))
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
+        await self._node.authorize_change(request)
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
         await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())

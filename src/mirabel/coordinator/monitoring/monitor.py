@@ -277,12 +277,22 @@ class FleetMonitor:
         return self.live_errors.compare_variants(status.fleet.model, self.known_task_names)
 
     def list_absences(
-        self, round_number: int, base_version: int, uploader_ids: Collection[str]
+        self,
+        round_number: int,
+        base_version: int,
+        uploader_ids: Collection[str],
+        upload_reasons: Mapping[str, str] | None = None,
     ) -> tuple[Absences, Absences]:
         """Return `absent` and `previously_absent` for the manifest of `round_number`."""
         last, now_s = self.last_manifest, self.clock()
         absent = find_absences(
-            self.telemetry, self.entries, round_number, base_version, uploader_ids, now_s
+            self.telemetry,
+            self.entries,
+            round_number,
+            base_version,
+            uploader_ids,
+            now_s,
+            upload_reasons or {},
         )
         is_previous = last is not None and last.round == round_number - 1
         return absent, find_corrections(self.telemetry, last) if last and is_previous else {}

@@ -4,14 +4,19 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.records import Architecture, Tasks, VersionDetails
-from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
 from mirabel.learning.variants.lifecycle import RejectedVersions
+
+
+class SumTerm(NamedTuple):
+    box_id: str
+    digest: str
+    coefficient: float
 
 
 class RoundBase(NamedTuple):
@@ -67,15 +72,14 @@ class Aggregator(Protocol):
         """Return the sum of the payloads, each scaled by its coefficient."""
 
     def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
-        """Optionally do part of the summation now, for an update that is on this replica's disk."""
-
-    def list_presummed(self, round_number: int) -> tuple[str, ...]:
-        """Return the boxes whose updates this replica can sum cheaply. It does not block."""
+        """Optionally do part of the summation now, for an update that this replica holds."""
 
     def release_presummed(self, round_number: int) -> None:
         """Free what `presum_update` has built, so that the gate has the memory."""
 
-    def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
+    def reduce_terms(
+        self, round_number: int, terms: Sequence[SumTerm]
+    ) -> tuple[Bytes, list[SumTerm]] | None:
         """Return a partial sum and the fewer terms that complete it, if presumming helped."""
 
     def add_sums(self, architecture: Architecture, partial_sums: Sequence[Bytes]) -> Bytes: ...

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
 import msgspec
 from msgspec.structs import replace
 
+from mirabel.coordinator.metadata import Entry
 from mirabel.coordinator.protocol.archive import Archive, NewBlobs
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.history import ManifestHistory
@@ -64,8 +65,12 @@ class Committer:
         manifests: Sequence[Manifest],
         blobs: NewBlobs,
         remaining_s: float,
+        read_guard: Callable[[], Awaitable[Mapping[str, Entry]]] | None = None,
     ) -> bool:
-        """Decide the rounds of `manifests`. The last version of `catalog` becomes current."""
+        """Decide the rounds of `manifests`. The last version of `catalog` becomes current.
+
+        `read_guard` returns entries that must be unchanged at the swap.
+        """
         started_at = asyncio.get_running_loop().time()
         last = manifests[-1]
         keys = [
@@ -74,7 +79,13 @@ class Committer:
         catalog = await self.history.compact_catalog(catalog, blobs, self.get_unix_time())
         catalog = replace(catalog, format=NEWEST_FORMAT, manifests=(*catalog.manifests, *keys))
         catalog_key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
-        await self.archive.replicate_blobs(blobs.contents)
+        replication = asyncio.create_task(self.archive.replicate_blobs(blobs.contents))
+        replication.add_done_callback(lambda _: replication.cancelled() or replication.exception())
+        try:
+            guard = await read_guard() if read_guard else None
+            await replication
+        finally:
+            replication.cancel()
         elapsed_s = asyncio.get_running_loop().time() - started_at
         successor = replace(
             head,
@@ -86,7 +97,7 @@ class Committer:
             remaining_s=max(remaining_s - elapsed_s, self.round_period_s / 2),
             task_weights=last.task_weights,
         )
-        if not await self.store.swap_head(revision, successor):
+        if not await self.store.swap_head(revision, successor, guard):
             return False
         logger.info(
             "round_decided",

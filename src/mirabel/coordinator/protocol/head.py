@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 
 import msgspec
 
-from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
@@ -95,18 +96,20 @@ class HeadStore:
             raise UnavailableError("version 1 is not committed yet")
         return head, revision
 
-    async def swap_head(self, expected_revision: int, head: Head) -> bool:
+    async def swap_head(
+        self, expected_revision: int, head: Head, guard: Mapping[str, Entry] | None = None
+    ) -> bool:
         """Return whether `head` replaced the record that had `expected_revision`.
 
-        A timeout is an unknown outcome. Repeating the same swap settles it, since at most one of
-        the attempts can succeed.
+        The swap also fails if an entry of `guard` has changed. A timeout is an unknown outcome.
+        Repeating the same swap settles it, since at most one of the attempts can succeed.
         """
-        value = msgspec.json.encode(head)
+        entries = {HEAD_KEY: Entry(msgspec.json.encode(head), expected_revision), **(guard or {})}
         loop = asyncio.get_running_loop()
         deadline = loop.time() + head.remaining_s
         for attempt in range(SWAP_ATTEMPTS_MAX):
             try:
-                revision = await self._metadata.compare_and_swap(HEAD_KEY, expected_revision, value)
+                revision = await self._metadata.swap_entries(entries)
             except MetadataUnavailableError:
                 continue
             if revision is not None:

@@ -3,11 +3,9 @@
 from typing import Protocol
 
 from mirabel.common.files import Bytes
-from mirabel.common.structs import Message, NonNegativeInt, PositiveInt
-from mirabel.coordinator.protocol.records import Architecture, Head, Tasks
+from mirabel.common.structs import Digest, Identifier, Message, NonNegativeInt, PositiveInt
+from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.model.scales import Anchoring
 
 
 class UnavailableError(Exception):
@@ -22,37 +20,27 @@ class RefusalError(UnavailableError):
         self.code = code
 
 
-class Append(Message, frozen=True, tag=True):
-    """Store the payload durably, unless the round is fenced."""
+class UploadEntry(Message, frozen=True, array_like=True):
+    """An update's key is its round and its box."""
+
+    round: PositiveInt
+    box_id: Identifier
+    digest: Digest
+    size: PositiveInt
+    summary: bytes  # what the aggregator needs to weight the update without reading it
+    generation: int | None = None  # of the sender's credential; `None` in an old upload log
+
+
+class StoreUpload(Message, frozen=True, tag=True):
+    """Hold the payload, unsynced, until its round is decided."""
 
     entry: UploadEntry
     offset: NonNegativeInt = 0  # as in `StoreBlob`
 
 
-class Fence(Message, frozen=True, tag=True):
-    """Take no more uploads for the round, then list the ones that are stored."""
-
+class ListUploads(Message, frozen=True, tag=True):
     round: PositiveInt
-    is_from_command: bool  # the sender will skip the round
-
-
-class SumTerm(Message, frozen=True, array_like=True):
-    box_id: str
-    digest: str
-    coefficients: tuple[float]
-
-
-class Sum(Message, frozen=True, tag=True):
-    """Return the weighted sum of the readable updates among `terms` as the payload."""
-
-    round: PositiveInt
-    terms: list[SumTerm]
-    tasks: Tasks = None  # these two are of the round's base
-    anchoring: Anchoring | None = None
-
-    @property
-    def architecture(self) -> Architecture:
-        return Architecture(self.tasks, self.anchoring)
+    start_index: NonNegativeInt = 0  # in the order of their arrival
 
 
 class StoreBlob(Message, frozen=True, tag=True):
@@ -69,27 +57,24 @@ class ReadUpload(Message, frozen=True, tag=True):
 
 
 class Recover(Message, frozen=True, tag=True):
-    """Learn the sender's new incarnation, then list everything that is stored."""
+    """Learn the sender's new incarnation, then list every stored blob."""
 
     replica_id: str
     incarnation: int
 
 
-Request = Append | Fence | Sum | StoreBlob | ReadBlob | ReadUpload | Recover
+Request = StoreUpload | ListUploads | StoreBlob | ReadBlob | ReadUpload | Recover
 
 
 class Reply(Message, frozen=True, kw_only=True, omit_defaults=True):
     # The newest incarnation of every replica, itself included, that the replier knew of once the
     # request had taken effect.
     incarnations: dict[str, int]
-    entries: tuple[UploadEntry, ...] = ()  # Fence and Recover
-    presummed_box_ids: tuple[str, ...] = ()  # Fence; a hint for assigning the summation
-    unreadable_box_ids: tuple[str, ...] = ()  # Sum
+    boot_id: str = ""  # random, since a replica answers before it has an incarnation
+    entries: tuple[UploadEntry, ...] = ()  # ListUploads
     offset: NonNegativeInt = 0  # of the payload
     # The rest answers Recover.
-    boot_id: str = ""  # random, since a replica answers before it has an incarnation
     ready: bool = True
-    fenced_round: int = 0
     blobs: tuple[BlobKey, ...] = ()
     head: Head | None = None
     remaining_s: float = 0.0

@@ -19,11 +19,8 @@ from mirabel.coordinator.protocol.commits import (
     describe_commit,
     store_model,
 )
-from mirabel.coordinator.protocol.inventory import collect_inventory
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import add_canary, merge_tasks, restore_table
-from mirabel.coordinator.protocol.quorum import ReplicaSet
-from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import (
     NEWEST_FORMAT,
     Architecture,
@@ -32,6 +29,7 @@ from mirabel.coordinator.protocol.records import (
     Tasks,
     VersionDetails,
 )
+from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import STABLE
@@ -70,8 +68,7 @@ def _allow_change(_: Assessment) -> None:
 
 @dataclass(frozen=True)
 class Operations:
-    replicas: ReplicaSet
-    receipts: ReceiptRegister
+    rounds: Rounds
     versions: VersionReader
     committer: Committer
     aggregator: Aggregator
@@ -263,7 +260,7 @@ class Operations:
     ) -> None:
         """Skip the open round, whose updates were trained on other weights.
 
-        The next round, which is never open and so has no receipts, records the new version.
+        The next round, which is never open and so has no updates, records the new version.
         """
         committer, list_task_names = self.committer, self.aggregator.list_task_names
         command_blobs = CommandBlobs(committer.archive)
@@ -280,18 +277,12 @@ class Operations:
             if new.canary_tag is None:  # a canary replaces no other box's model
                 version = replace(version, command_version=version.version)
             catalog = catalog.add_version(version)
-            # The fence stops uploads and starts a timeout, so everything slow comes before it.
             await command_blobs.replicate_blobs(blobs)
-            try:
-                inventory = await collect_inventory(
-                    self.replicas, self.receipts, head.round, is_from_command=True
-                )
-            except UnavailableError:
-                if (await committer.store.read_existing_head())[1] == revision:
-                    raise
-                return False  # rounds were decided during the measurement
+            if (await committer.store.read_existing_head())[1] != revision:
+                return False  # rounds were decided during the measurement or the transfer
+            digests = await self.rounds.list_updates(head.round)
             skipped = committer.describe_skip(
-                head, list_task_names(old.tasks), inventory.digests, new.reason.split()[0]
+                head, list_task_names(old.tasks), digests, new.reason.split()[0]
             )
             skipped = replace(skipped, absent={})  # no update was due yet
             committed = describe_commit(

@@ -16,7 +16,7 @@ import asyncio
 import contextlib
 import errno
 import logging
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 from mirabel.common.errors import OperationError
@@ -26,26 +26,20 @@ from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import (
     ReadBlob,
-    ReadUpload,
     Recover,
     RefusalError,
     Reply,
     UnavailableError,
 )
 from mirabel.coordinator.protocol.quorum import ReplicaSet
-from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.storage.blobs import BlobKey, BlobStore
-from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.upload_log import UploadLog
 
 logger = logging.getLogger(__name__)
 
 INCARNATION_PREFIX = "incarnations/"
-COPY_CONCURRENCY = 64  # each copy takes a round trip, and a full round has thousands
+COPY_CONCURRENCY = 64  # each copy takes a round trip
 # Recovery does without a peer that it does not need if that peer completes no read for this long.
 OPTIONAL_PEER_TIMEOUT_S = 5.0
-# How long a replica with a full disk lets the others form a majority before it seals the round.
-SEAL_DELAY_S = 10.0
 INCARNATION_CHECK_INTERVAL_S = 2.0
 
 
@@ -89,9 +83,9 @@ class _PeerReader:
         self._reply_counts: dict[str, int] = defaultdict(int)
         self.failures: dict[str, UnavailableError] = {}
 
-    async def read_item(self, item: BlobKey | UploadEntry, holders: Sequence[str]) -> Bytes | None:
+    async def read_item(self, item: BlobKey, holders: Sequence[str]) -> Bytes | None:
         """Return the content, or `None` if every holder has pruned or lost it."""
-        request = ReadBlob(item) if isinstance(item, BlobKey) else ReadUpload(item)
+        request = ReadBlob(item)
         for replica_id in holders:
             if replica_id in self.failures:
                 continue
@@ -108,7 +102,7 @@ class _PeerReader:
                 raise self.failures[replica_id]
         return None
 
-    async def _call_peer(self, replica_id: str, request: ReadBlob | ReadUpload) -> Bytes:
+    async def _call_peer(self, replica_id: str, request: ReadBlob) -> Bytes:
         call = asyncio.create_task(self._replicas.call(replica_id, request))
         call.add_done_callback(lambda _: call.cancelled() or call.exception())
         try:
@@ -125,19 +119,9 @@ class _PeerReader:
 
 
 class Recovery:
-    def __init__(
-        self,
-        replicas: ReplicaSet,
-        uploads: UploadLog,
-        blobs: BlobStore,
-        view: HeadView,
-        receipts: ReceiptRegister,
-    ) -> None:
-        self._receipts = receipts
-        self._disk_full_since_s: float | None = None
-        self._failed_boot_ids: dict[BlobKey | UploadEntry, set[str]] = defaultdict(set)
+    def __init__(self, replicas: ReplicaSet, blobs: BlobStore, view: HeadView) -> None:
+        self._failed_boot_ids: dict[BlobKey, set[str]] = defaultdict(set)
         self._replicas = replicas
-        self._uploads = uploads
         self._blobs = blobs
         self._view = view
 
@@ -170,8 +154,6 @@ class Recovery:
         for reply in inventories.values():
             if reply.head is not None:
                 self._view.observe_head(reply.head, reply.remaining_s)
-        fenced_round = max((reply.fenced_round for reply in inventories.values()), default=0)
-        await self._uploads.fence_round(fenced_round)
 
         while True:
             reader = _PeerReader(self._replicas, may_omit)
@@ -185,56 +167,24 @@ class Recovery:
                 logger.warning("recovery_peer_omitted", extra={"error": str(error)})
                 del inventories[replica_id]
 
-    async def find_lost_uploads(self, incarnation: int, round_number: int) -> set[str]:
-        """After `recover_data`, return the boxes with a receipt whose update it could not copy."""
-        registered = dict(await self._receipts.read_digests(round_number))
-        if not registered:
-            return set()
-        lacking_counts: Counter[str] = Counter()
-        inventories = await self._collect_inventories(incarnation, self._replicas.peer_ids)
-        for reply in inventories.values():
-            held_ids = {entry.box_id for entry in reply.entries if entry.round == round_number}
-            lacking_counts.update(registered.keys() - held_ids)
-        return {
-            box_id
-            for box_id in registered
-            if len(self._replicas.peer_ids) - lacking_counts[box_id] < self._replicas.majority
-            and not self._uploads.get_uploads(round_number, box_id)
-        }
-
     async def _copy_missing(
         self, inventories: Mapping[str, Reply], reader: _PeerReader, disk_is_current: bool
     ) -> None:
-        async def copy_items(holders: Mapping[BlobKey | UploadEntry, Sequence[str]]) -> None:
-            unreadable = await self._copy_items(holders, reader)
-            if not disk_is_current:
-                self._check_unreadable(unreadable, inventories)
-            for item in unreadable:
-                logger.warning(
-                    "recovery_item_skipped", extra={"round": item.round, "digest": item.digest}
-                )
-
         try:
-            await copy_items(self._find_missing(inventories))
-            return
+            unreadable = await self._copy_items(self._find_missing(inventories), reader)
         except OSError as error:
-            if error.errno != errno.ENOSPC or not (disk_is_current or self._may_seal(inventories)):
+            if error.errno != errno.ENOSPC or not disk_is_current:
                 raise
             logger.warning("recovery_disk_full", extra={"error": str(error)})
-        if disk_is_current:
             return
-        # Only the close frees the space. After the seal, no other upload can get a receipt.
-        registered = await self._receipts.seal_round(self._view.get_head().round)
-        required = {
-            item: holders
-            for item, holders in self._find_missing(inventories).items()
-            if isinstance(item, BlobKey) or item.box_id in registered
-        }
-        await copy_items(required)
+        if not disk_is_current:
+            self._check_unreadable(unreadable, inventories)
+        for key in unreadable:
+            logger.warning("recovery_item_skipped", extra={"file": key.file_name})
 
     def _check_unreadable(
         self,
-        holders_by_item: Mapping[BlobKey | UploadEntry, Sequence[str]],
+        holders_by_item: Mapping[BlobKey, Sequence[str]],
         inventories: Mapping[str, Reply],
     ) -> None:
         """Raise if a silent peer, or one that has recovered since it answered, may have a copy."""
@@ -247,17 +197,6 @@ class Recovery:
             self._failed_boot_ids[item] |= boot_ids
         if problem:
             raise UnavailableError(problem)
-
-    def _may_seal(self, inventories: Mapping[str, Reply]) -> bool:
-        """Return whether the round has stopped, and cannot close without this full disk."""
-        now_s = asyncio.get_running_loop().time()
-        if self._disk_full_since_s is None:
-            self._disk_full_since_s = now_s
-        return (
-            now_s - self._disk_full_since_s >= SEAL_DELAY_S
-            and sum(item.ready for item in inventories.values()) < self._replicas.majority
-            and (self._view.get_head().frozen or self._view.get_remaining_s() <= 0)
-        )
 
     async def _collect_inventories(
         self, incarnation: int, peer_ids: Sequence[str]
@@ -272,27 +211,20 @@ class Recovery:
             if isinstance(result, Reply)
         }
 
-    def _find_missing(
-        self, inventories: Mapping[str, Reply]
-    ) -> dict[BlobKey | UploadEntry, list[str]]:
+    def _find_missing(self, inventories: Mapping[str, Reply]) -> dict[BlobKey, list[str]]:
         """Return the holders of each item that this replica must copy."""
-        open_round = self._view.head.round if self._view.head else 0
-        holders: dict[BlobKey | UploadEntry, list[str]] = defaultdict(list)
+        holders: dict[BlobKey, list[str]] = defaultdict(list)
         for replica_id, reply in inventories.items():
             # Blobs that no head names yet are included: their commit may be in flight.
             for key in reply.blobs:
                 if key not in self._blobs:
                     holders[key].append(replica_id)
-            for entry in reply.entries:
-                stored = self._uploads.get_uploads(entry.round, entry.box_id)
-                if entry.round >= open_round and entry.digest not in stored:
-                    holders[entry].append(replica_id)
         # What a majority holds without this replica needs no further copy.
         return {item: ids for item, ids in holders.items() if len(ids) < self._replicas.majority}
 
     async def _copy_items(
-        self, holders_by_item: Mapping[BlobKey | UploadEntry, Sequence[str]], reader: _PeerReader
-    ) -> dict[BlobKey | UploadEntry, Sequence[str]]:
+        self, holders_by_item: Mapping[BlobKey, Sequence[str]], reader: _PeerReader
+    ) -> dict[BlobKey, Sequence[str]]:
         """Return the part of `holders_by_item` that no holder can read."""
         remaining = iter(holders_by_item.items())
         unreadable = {}
@@ -302,10 +234,8 @@ class Recovery:
                 content = await reader.read_item(item, holders)
                 if content is None:
                     unreadable[item] = holders
-                elif isinstance(item, BlobKey):
-                    await self._blobs.write_blob(item, content)
                 else:
-                    await self._uploads.append_upload(item, content, recovered=True)
+                    await self._blobs.write_blob(item, content)
 
         workers = [copy_remaining() for _ in range(COPY_CONCURRENCY)]
         for result in await asyncio.gather(*workers, return_exceptions=True):

@@ -1,4 +1,4 @@
-"""One replica's part in the protocol: boot, receipts and following the head."""
+"""One replica's part in the protocol: boot, uploads and following the head."""
 
 import asyncio
 import contextlib
@@ -6,6 +6,8 @@ import logging
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Literal
+
+import msgspec
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.metadata import MetadataStore
@@ -16,18 +18,19 @@ from mirabel.coordinator.protocol.commits import Committer, ListAbsences
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.history import ManifestHistory
-from mirabel.coordinator.protocol.messages import Append, Peers, UnavailableError
+from mirabel.coordinator.protocol.messages import Peers, StoreUpload, UnavailableError, UploadEntry
+from mirabel.coordinator.protocol.old_uploads import OldReceipts, OldUploadLog
 from mirabel.coordinator.protocol.operations import Operations
-from mirabel.coordinator.protocol.quorum import NoQuorumError, ReplicaSet
-from mirabel.coordinator.protocol.receipts import ReceiptRegister
+from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.records import Architecture, Head
 from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation, watch_incarnation
+from mirabel.coordinator.protocol.revocations import Generations, Revocations
 from mirabel.coordinator.protocol.rounds import Rounds
+from mirabel.coordinator.protocol.upload_sync import UploadSync
+from mirabel.coordinator.protocol.uploads import PayloadFile, UploadStore
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.coordinator.storage.blobs import BlobStore
-from mirabel.coordinator.storage.disk import Disk
-from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.upload_log import RoundFencedError, UploadLog
+from mirabel.coordinator.storage.disk import CorruptDataError, Disk
 from mirabel.wire.boxes import UploadStatus
 from mirabel.wire.manifest import Manifest
 
@@ -35,8 +38,8 @@ logger = logging.getLogger(__name__)
 
 BOOT_RETRY_INTERVAL_S = 0.1
 POLL_INTERVAL_S = 1.0
-# Decoding a compressed update takes so long that one thread would limit the rate of receipts.
-PRESUM_THREAD_COUNT = 4
+# A live replica beyond the majority gets this long to take an update. It then fetches it itself.
+FORWARD_LINGER_S = 0.5
 
 
 class UploadRefusedError(Exception):
@@ -44,7 +47,7 @@ class UploadRefusedError(Exception):
 
     def __init__(
         self,
-        code: Literal["round_closed", "wrong_base_version", "conflicting_update"],
+        code: Literal["round_closed", "wrong_base_version"],
         message: str,
     ) -> None:
         super().__init__(message)
@@ -59,7 +62,7 @@ class ReplicaSettings:
     start_frozen: bool
     initial_model: bytes
     manifest_retention_s: float
-    restored_round: int = 0  # disks from before a restore have fences below this
+    restored_round: int = 0  # disks from before a restore have only earlier rounds
     shares_small_steps: bool = False  # of a new fleet
 
 
@@ -67,10 +70,12 @@ class ReplicaSettings:
 class Environment:
     """Everything that the protocol does I/O through, besides the event loop's clock and threads."""
 
-    upload_disk: Disk
+    write_payload: Callable[[Bytes], PayloadFile]  # it blocks, and syncs nothing
+    old_upload_disk: Disk | None = None
     blob_disk: Disk
     peers: Peers
     metadata: MetadataStore
+    generations: Generations
     aggregator: Aggregator
     get_unix_time: Callable[[], float]  # only for dates in manifests, and their expiry
     list_absences: ListAbsences
@@ -78,28 +83,28 @@ class Environment:
 
 
 class Replica:
-    """With `uploads.write_groups` running, call `load_files`, `join_fleet`, then `follow_head`."""
+    """Call `load_files`, `join_fleet`, then `follow_head`."""
 
     def __init__(self, settings: ReplicaSettings, environment: Environment) -> None:
         self._settings = settings
         self._metadata = environment.metadata
         self._incarnation = 0
-        aggregator = self._aggregator = environment.aggregator
-        self._presum_queue = asyncio.Semaphore(PRESUM_THREAD_COUNT)  # waiting occupies no thread
-        self.uploads = UploadLog(environment.upload_disk)
+        aggregator = environment.aggregator
         self.blobs = BlobStore(environment.blob_disk)
         self.view = HeadView()
         self.head_store = HeadStore(environment.metadata, self.view)
-        self.acceptor = Acceptor(self.uploads, self.blobs, self.view, aggregator)
+        self.uploads = UploadStore(
+            self.view, aggregator, self.read_architecture, environment.write_payload
+        )
+        self._old_log = OldUploadLog(environment.old_upload_disk)
+        self._stored_round = 0  # a round that was open, by the manifests that the boot found
+        self.acceptor = Acceptor(self.uploads, self.blobs, self.view)
         self.replicas = ReplicaSet(
             settings.own_id, settings.replica_ids, self.acceptor, environment.peers
         )
         self.archive = Archive(self.blobs, self.replicas)
-        self._receipts = ReceiptRegister(environment.metadata, settings.own_id)
-        self._recovery = Recovery(
-            self.replicas, self.uploads, self.blobs, self.view, self._receipts
-        )
-        self._lost_uploads: set[tuple[int, str]] = set()  # each is a round and a box
+        self._recovery = Recovery(self.replicas, self.blobs, self.view)
+        self.sync = UploadSync(self.uploads, self.replicas, self.view)
         self.versions = VersionReader(self.archive, aggregator)
         self.history = ManifestHistory(
             self.archive, settings.manifest_retention_s, settings.round_period_s
@@ -114,8 +119,16 @@ class Replica:
             list_absences=environment.list_absences,
             count_boxes_by_variant=environment.count_boxes_by_variant,
         )
-        parts = (self.replicas, self._receipts, self.versions, committer, aggregator)
-        self.rounds, self.operations = Rounds(*parts), Operations(*parts)
+        self.rounds = Rounds(
+            self.uploads,
+            self.sync,
+            OldReceipts(environment.metadata),
+            Revocations(environment.metadata, environment.generations),
+            self.versions,
+            committer,
+            aggregator,
+        )
+        self.operations = Operations(self.rounds, self.versions, committer, aggregator)
         self.waiting_reason: str | None = "checking the data directory"
         self.base_failures = FailureTracker()  # of reading what the next close needs
         self.catch_up_failures = FailureTracker()
@@ -123,8 +136,10 @@ class Replica:
         self._round_statuses_lock = asyncio.Lock()
 
     async def load_files(self) -> None:
-        await asyncio.to_thread(self.uploads.load_files)
+        for upload in await asyncio.to_thread(self._old_log.load_uploads):
+            self.uploads.index_upload(*upload)
         await asyncio.to_thread(self.blobs.load_files)
+        self._stored_round = await self._find_stored_round()
         self.acceptor.loaded = True
         self.waiting_reason = "joining the metadata store"
 
@@ -184,6 +199,8 @@ class Replica:
         """Read the head, fetch what it names and remove what it has made obsolete, forever."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._poll_head())
+            for peer_id in self.replicas.peer_ids:
+                tasks.create_task(self.sync.follow_peer(peer_id))
             while True:
                 head = self.view.get_head()
                 await self._catch_up(head)
@@ -192,19 +209,8 @@ class Replica:
     async def watch_incarnation(self) -> None:
         await watch_incarnation(self._metadata, self._settings.own_id, self._incarnation)
 
-    async def find_lost_uploads(self) -> None:
-        """Call this once after `join_fleet`, since the boot has verified every stored upload."""
-        round_number = self.view.get_head().round
-        while True:
-            with contextlib.suppress(UnavailableError):
-                box_ids = await self._recovery.find_lost_uploads(self._incarnation, round_number)
-                self._lost_uploads = {(round_number, box_id) for box_id in box_ids}
-                return
-            await asyncio.sleep(POLL_INTERVAL_S)
-
-    def is_upload_lost(self, round_number: int, box_id: str) -> bool:
-        was_lost = (round_number, box_id) in self._lost_uploads
-        return was_lost and not self.uploads.get_uploads(round_number, box_id)
+    async def read_architecture(self, head: Head) -> Architecture:
+        return (await self.versions.read_details(head.current)).architecture
 
     async def prepare_gates(self) -> None:
         """Forever. The gate can take a minute, so neither the start nor catch-up waits for it."""
@@ -229,6 +235,7 @@ class Replica:
 
     async def _catch_up(self, head: Head) -> None:
         failures = self.base_failures
+        self.uploads.prune_rounds(head.round - 1)
         try:
             await self.archive.read_catalog(head)
             for key in head.current.list_keys():
@@ -236,7 +243,7 @@ class Replica:
                     await self.archive.read_blob(key)
             failures.record_success()
             failures = self.catch_up_failures
-            await self.uploads.prune_rounds(head.round - 1)
+            await self._old_log.prune_rounds(head.round - 1)
             await self.archive.catch_up(head)
             failures.record_success()
         except (UnavailableError, OSError) as error:
@@ -247,7 +254,7 @@ class Replica:
     async def check_upload(
         self, round_number: int, box_id: str, digest: str, base_version: int
     ) -> bool:
-        """Return whether the upload must still be stored: `False` if a manifest lists it."""
+        """Return `True` if its round is open, or `False` if it is due a receipt, or raise."""
         head = self.view.get_head()
         if round_number > head.round:
             head, _ = await self.head_store.read_existing_head()
@@ -269,51 +276,28 @@ class Replica:
             )
         return True
 
-    async def store_upload(
-        self, architecture: Architecture, entry: UploadEntry, payload: Bytes
-    ) -> None:
-        """Store the upload on a majority. Call `check_upload` first, and verify the digest."""
-        try:
-            await self.replicas.write_majority(Append(entry), payload)
-        except NoQuorumError as error:
-            # Only the register makes a conflict final: without it, the close may count any copy.
-            if "conflict" in error.refusal_codes:
-                registered = await self._receipts.read_digests(entry.round)
-                if not entry.digest.startswith(registered.get(entry.box_id, "")):
-                    raise _create_conflict_error(entry.round, entry.box_id) from None
-            # A fence is not final for the box: a copy from an earlier attempt may be counted.
-            raise
-        if entry.digest in self.uploads.get_uploads(entry.round, entry.box_id):
-            async with self._presum_queue:
-                await asyncio.to_thread(
-                    self._aggregator.presum_update, architecture, entry, payload
-                )
+    async def forward_upload(self, entry: UploadEntry, payload: Bytes) -> None:
+        """Once `uploads` has taken it, return when a majority holds an update of this box.
 
-    async def register_receipt(self, round_number: int, box_id: str, digest: str) -> None:
-        """Call this after `store_upload`. Return once a receipt is due.
-
-        `RoundFencedError` means that only the round's manifest can say whether the upload counts.
+        That is no promise: the copies are unsynced, and a close may have started without them.
         """
-        result = await self._receipts.register_upload(round_number, box_id, digest)
-        if result == "conflict":
-            raise _create_conflict_error(round_number, box_id)
-        if result == "sealed":
-            raise RoundFencedError(f"round {round_number} is closing")
+        if self.uploads.find_substitute(entry) == entry:
+            await self.replicas.write_majority(
+                StoreUpload(entry), payload, linger_s=FORWARD_LINGER_S
+            )
 
-    async def has_receipt(self, round_number: int, box_id: str, digest: str) -> bool:
-        prefix = (await self._receipts.read_digests(round_number)).get(box_id)
-        return prefix is not None and digest.startswith(prefix)
-
-    async def count_receipts(self, round_number: int) -> int:
-        """Return the number of the open round's receipts, from every replica."""
-        return len(await self._receipts.read_digests(round_number))
+    def find_valid_upload(self, round_number: int, box_id: str) -> UploadEntry | None:
+        uploads = self.uploads.get_uploads(round_number).get(box_id, ())
+        return next(
+            filter(self.rounds.revocations.is_valid, (item.entry for item in uploads)), None
+        )
 
     async def get_upload_status(self, round_number: int, box_id: str) -> UploadStatus:
         """Return the manifest's verdict, or for an undecided round what this replica holds."""
         head = self.view.get_head()
         if round_number >= head.round:
-            stored = self.uploads.get_uploads(round_number, box_id)
-            return UploadStatus("stored", min(stored)) if stored else UploadStatus("unknown")
+            entry = self.find_valid_upload(round_number, box_id)
+            return UploadStatus("stored", entry.digest) if entry else UploadStatus("unknown")
         # A close makes every unfinished upload ask at once, and one read must serve them all.
         async with self._round_statuses_lock:
             if self._round_statuses[0] != round_number:
@@ -326,22 +310,26 @@ class Replica:
                 self._round_statuses = (round_number, _index_statuses(manifest))
             return self._round_statuses[1].get(box_id, UploadStatus("absent"))
 
+    async def _find_stored_round(self) -> int:
+        keys = [key for key in self.blobs.list_keys() if key.kind == "manifest"]
+        if (key := max(keys, key=lambda item: item.round, default=None)) is None:
+            return 0
+        with contextlib.suppress(CorruptDataError):
+            manifest = msgspec.json.decode(await self.blobs.read_blob(key), type=Manifest)
+            if manifest.status == "skipped" or manifest.reason is None:
+                return key.round
+        return key.round - 1  # a command writes the manifest of the round after the open one
+
     async def _read_head(self) -> Head | None:
         """Read the head, and refuse to go on if this disk proves that the store lost commits."""
-        fenced_round = self.uploads.fenced_round
         head, _ = await self.head_store.read_head()
         open_round = head.round if head else self._settings.restored_round
-        if fenced_round > open_round:
+        if self._stored_round > open_round:
             raise UnavailableError(
                 f"the metadata store lost committed writes: its open round is {open_round}, "
-                f"expected at least {fenced_round}; restore from a backup"
+                f"expected at least {self._stored_round}; restore from a backup"
             )
         return head
-
-
-def _create_conflict_error(round_number: int, box_id: str) -> UploadRefusedError:
-    message = f"{box_id} has already sent a different update in round {round_number}"
-    return UploadRefusedError("conflicting_update", message)
 
 
 def _index_statuses(manifest: Manifest) -> dict[str, UploadStatus]:

@@ -11,7 +11,7 @@ from mirabel.learning.aggregation.closing import RoundResult
 from mirabel.learning.aggregation.weighting import average_task_weights
 from mirabel.wire.manifest import CountedUpdate, Manifest
 
-LOST_UPDATE_REASON = "every_copy_corrupt"
+LOST_UPDATE_REASON = "every_copy_corrupt"  # only with a receipt from before release 0.5.0
 
 
 def record_result(

@@ -1,51 +1,52 @@
 """The close of a round. Any replica may run it at any time, and a crash leaves only work to repeat.
 
-1. Fence the round on a majority, and seal its register of receipts. That majority intersects the
-   one behind each receipt, so its inventories hold each such upload that no disk has lost.
-2. Have the holders sum each variant's uploads, and put the results through the validation gate.
+1. List the round's updates on a majority, and fetch those that this replica lacks.
+2. Take one update for each box, sum each variant's, and put the results through the gate.
 3. Store every new model, the manifest and the catalog on a majority.
-4. Swap the head.
+4. Swap the head, unless it or the revocations have changed.
+
+Only the close of an update's own round can count it, and only one such swap succeeds. So nothing
+counts twice, however many replicas hold an update or close its round.
 """
 
 import asyncio
+import contextlib
 import dataclasses
+import functools
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
+from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase, SumTerm
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import Committer, store_model
-from mirabel.coordinator.protocol.inventory import HeldUpload, RoundInventory, collect_inventory
-from mirabel.coordinator.protocol.quorum import ReplicaSet
-from mirabel.coordinator.protocol.receipts import ReceiptRegister
-from mirabel.coordinator.protocol.records import (
-    Architecture,
-    Catalog,
-    Head,
-    StoredVersion,
-    VersionDetails,
-)
+from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
+from mirabel.coordinator.protocol.old_uploads import OldReceipts
+from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion, VersionDetails
 from mirabel.coordinator.protocol.results import (
     LOST_UPDATE_REASON,
     compute_next_duration_s,
     record_result,
 )
-from mirabel.coordinator.protocol.summation import (
-    HolderFailedError,
-    PartialSums,
-    collect_partial_sums,
-)
+from mirabel.coordinator.protocol.revocations import Revocations
+from mirabel.coordinator.protocol.summation import sum_uploads
+from mirabel.coordinator.protocol.upload_sync import UploadSync
+from mirabel.coordinator.protocol.uploads import UploadStore
 from mirabel.coordinator.protocol.versions import VersionReader
-from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
+from mirabel.learning.aggregation.closing import RoundResult
 from mirabel.learning.variants.lifecycle import record_rejections
+
+SUM_ATTEMPT_COUNT_MAX = 3
 
 
 @dataclass(frozen=True)
 class Rounds:
-    replicas: ReplicaSet
-    receipts: ReceiptRegister
+    uploads: UploadStore
+    sync: UploadSync
+    old_receipts: OldReceipts
+    revocations: Revocations
     versions: VersionReader
     committer: Committer
     aggregator: Aggregator
@@ -77,104 +78,96 @@ class Rounds:
         )
         await self.committer.store.swap_head(0, head)
 
-    async def close_round(self, expected: Head) -> None:
+    async def close_round(self, expected: Head, fetch_timeout_s: float) -> None:
         """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
         head, revision = await self.committer.store.read_existing_head()
         if head != expected or head.frozen:
-            return
-        base = await self.versions.read_base(head)
-        excluded_ids: list[str] = []
-        while True:
-            inventory = await collect_inventory(
-                self.replicas, self.receipts, head.round, excluded_ids
-            )
-            base = base._replace(
-                shares_small_steps=head.shares_small_steps,
-                serving_counts=self.committer.count_boxes_by_variant(),
-                skipped_round_count=head.skipped_round_count,
-                rejected_versions=dict(self.rejected_versions),
-            )
-            try:
-                result = await self._aggregate_uploads(head, base, inventory)
-                break
-            except HolderFailedError as error:
-                # It may answer the next fence from memory, but any other majority will do.
-                excluded_ids.append(error.replica_id)
-                if len(excluded_ids) >= self.replicas.majority:
-                    raise
-        await self._commit_result(head, revision, base, inventory, result)
-
-    async def _aggregate_uploads(
-        self, head: Head, base: RoundBase, inventory: RoundInventory
-    ) -> RoundResult:
-        aggregator, architecture = self.aggregator, base.details.architecture
-        readable = dict(inventory.uploads)
-        # An update with a receipt may be intact on a silent replica, so no commit may omit it.
-        must_skip = bool(inventory.lost_box_ids) and not inventory.every_replica_answered
-        while True:
-            summaries = {box_id: upload.entry.summary for box_id, upload in readable.items()}
-            plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
-            if must_skip:
-                return RoundResult(base.details.table, "unreadable_update")
-            partials = await self._collect_sums(head.round, architecture, readable, plan)
-            failed = [item for item in partials.values() if item.unreadable_box_ids]
-            if not failed:
-                break
-            must_skip = not all(item.every_replica_answered for item in failed)
-            for box_id in {key for item in failed for key in item.unreadable_box_ids}:
-                del readable[box_id]
-        totals = {
-            key: await asyncio.to_thread(aggregator.add_sums, architecture, partials.pop(key).sums)
-            for key in plan.targets
-        }
-        await asyncio.to_thread(aggregator.release_presummed, head.round)
-        result = await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
-        lost = dict.fromkeys(set(inventory.box_ids) - readable.keys(), LOST_UPDATE_REASON)
-        skip_reason = LOST_UPDATE_REASON if lost and not readable else result.skip_reason
-        return dataclasses.replace(
-            result, skip_reason=skip_reason, rejected={**result.rejected, **lost}
+            return None
+        base = (await self.versions.read_base(head))._replace(
+            shares_small_steps=head.shares_small_steps,
+            serving_counts=self.committer.count_boxes_by_variant(),
+            skipped_round_count=head.skipped_round_count,
+            rejected_versions=dict(self.rejected_versions),
         )
+        holders = await self.sync.list_holders(head.round)
+        receipts = await self.old_receipts.read_digests(head.round)
+        for _ in range(SUM_ATTEMPT_COUNT_MAX):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(fetch_timeout_s):
+                    await self.sync.fetch_missing(holders)
+            entries = self._select_updates(head.round, receipts)
+            if result := await self._aggregate_updates(head.round, base, entries):
+                lost = dict.fromkeys(sorted(receipts.keys() - entries.keys()), LOST_UPDATE_REASON)
+                reason = LOST_UPDATE_REASON if lost and not entries else result.skip_reason
+                rejected = {**result.rejected, **lost}
+                result = dataclasses.replace(result, skip_reason=reason, rejected=rejected)
+                return await self._commit_result(head, revision, base, entries, result)
+        raise UnavailableError("this replica's copies of the updates keep being unreadable")
 
-    async def _collect_sums(
-        self,
-        round_number: int,
-        architecture: Architecture,
-        uploads: dict[str, HeldUpload],
-        plan: RoundPlan,
-    ) -> dict[int, PartialSums]:
-        """Sum all variants at once, since each sum takes several round trips to arrive."""
-        try:
-            async with asyncio.TaskGroup() as group:
-                tasks = {
-                    variant: group.create_task(
-                        collect_partial_sums(
-                            self.replicas, round_number, architecture, uploads, target.coefficients
-                        )
-                    )
-                    for variant, target in plan.targets.items()
-                }
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
-        return {variant: task.result() for variant, task in tasks.items()}
+    async def list_updates(self, round_number: int) -> dict[str, str | None]:
+        """Return the digests that a command's skip of the round rejects, by box."""
+        holders = await self.sync.list_holders(round_number)
+        receipts = await self.old_receipts.read_digests(round_number)
+        digests = {item.box_id: item.digest for item in holders if self._may_count(item, receipts)}
+        return {box_id: digests.get(box_id) for box_id in sorted({*digests, *receipts})}
+
+    def _may_count(self, entry: UploadEntry, receipts: Mapping[str, str]) -> bool:
+        has_other_receipt = not entry.digest.startswith(receipts.get(entry.box_id, ""))
+        return self.revocations.is_valid(entry) and not has_other_receipt
+
+    def _select_updates(
+        self, round_number: int, receipts: Mapping[str, str]
+    ) -> dict[str, UploadEntry]:
+        """Return at most one update for each box, in the order of the ids."""
+        return {
+            box_id: entry
+            for box_id, uploads in sorted(self.uploads.get_uploads(round_number).items())
+            for entry, _ in reversed(uploads)
+            if self._may_count(entry, receipts)
+        }
+
+    async def _aggregate_updates(
+        self, round_number: int, base: RoundBase, entries: Mapping[str, UploadEntry]
+    ) -> RoundResult | None:
+        """Return `None` if an update was unreadable, and has been discarded."""
+        aggregator, architecture = self.aggregator, base.details.architecture
+        summaries = {box_id: entry.summary for box_id, entry in entries.items()}
+        plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
+        totals = {}
+        for variant, target in plan.targets.items():
+            terms = [
+                SumTerm(box_id, entries[box_id].digest, coefficient)
+                for box_id, coefficient in target.coefficients.items()
+            ]
+            total = await sum_uploads(self.uploads, aggregator, round_number, architecture, terms)
+            if total is not None:
+                totals[variant] = total
+        if len(totals) < len(plan.targets):
+            return None
+        await asyncio.to_thread(aggregator.release_presummed, round_number)
+        return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
 
     async def _commit_result(
         self,
         head: Head,
         revision: int,
         base: RoundBase,
-        inventory: RoundInventory,
+        entries: Mapping[str, UploadEntry],
         result: RoundResult,
     ) -> None:
         committer, blobs = self.committer, NewBlobs(head.round)
         catalog = await committer.archive.read_catalog(head)
         task_names = self.aggregator.list_task_names(base.details.tasks)
-        skipped = committer.describe_skip(
-            head, task_names, inventory.digests, result.skip_reason or ""
-        )
-        digests = {box_id: upload.entry.digest for box_id, upload in inventory.uploads.items()}
+        digests = {box_id: entry.digest for box_id, entry in entries.items()}
+        listed: dict[str, str | None] = dict.fromkeys(sorted({*digests, *result.rejected}))
+        listed |= digests
+        skipped = committer.describe_skip(head, task_names, listed, result.skip_reason or "")
         version, manifest = record_result(head, blobs, base.details, skipped, digests, result)
         if version is not None:
             catalog = catalog.add_version(version)
         remaining_s = compute_next_duration_s(committer.round_period_s, manifest.commit_delay_s)
-        if await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s):
+        read_guard = functools.partial(self.revocations.read_guard, entries.values())
+        if await committer.commit_rounds(
+            head, revision, catalog, [manifest], blobs, remaining_s, read_guard
+        ):
             record_rejections(self.rejected_versions, base.version, result.rejected)

@@ -1,84 +1,64 @@
-"""The weighted sum of a round's uploads, computed by the replicas that hold them."""
+"""The weighted sum of the updates that the closer holds."""
 
 import asyncio
-from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.protocol.inventory import HeldUpload
-from mirabel.coordinator.protocol.messages import Reply, Sum, SumTerm, UnavailableError
-from mirabel.coordinator.protocol.quorum import ReplicaSet
+from mirabel.coordinator.protocol.aggregator import Aggregator, SumTerm
 from mirabel.coordinator.protocol.records import Architecture
+from mirabel.coordinator.protocol.uploads import HeldUpload, UploadStore, read_verified
+from mirabel.coordinator.storage.disk import CorruptDataError
+
+# Reading, hashing and adding all release the GIL.
+SUM_THREAD_COUNT = 4
 
 
-class HolderFailedError(UnavailableError):
-    """A replica listed its uploads, and then did not sum them."""
-
-    def __init__(self, replica_id: str, cause: UnavailableError) -> None:
-        super().__init__(f"{replica_id} did not sum its uploads: {cause}")
-        self.replica_id = replica_id
-
-
-class PartialSums(NamedTuple):
-    sums: list[Bytes]
-    unreadable_box_ids: list[str]  # no reachable replica has an intact copy
-    every_replica_answered: bool
-
-
-async def collect_partial_sums(
-    replicas: ReplicaSet,
+async def sum_uploads(
+    store: UploadStore,
+    aggregator: Aggregator,
     round_number: int,
     architecture: Architecture,
-    uploads: Mapping[str, HeldUpload],
-    coefficients: Mapping[str, float],
-) -> PartialSums:
-    """Have each upload in `coefficients` summed by one holder, or raise `HolderFailedError`."""
-    uploads = {box_id: uploads[box_id] for box_id in coefficients}
-    terms = {
-        box_id: SumTerm(box_id, upload.entry.digest, (coefficients[box_id],))
-        for box_id, upload in uploads.items()
-    }
+    terms: Sequence[SumTerm],
+) -> Bytes | None:
+    """Return `None` if one of `terms` is unreadable. `store` has then discarded its copy."""
 
-    async def request_sum(replica_id: str, box_ids: Sequence[str]) -> tuple[Reply, Bytes]:
-        request = Sum(round_number, [terms[box_id] for box_id in box_ids], *architecture)
-        try:
-            return await replicas.call_unless_bypassed(replica_id, request)
-        except UnavailableError as error:
-            raise HolderFailedError(replica_id, error) from None
+    async def sum_files(items: Sequence[SumTerm]) -> list[Bytes] | None:
+        found = {item: store.find_upload(round_number, item.box_id, item.digest) for item in items}
+        uploads = {item: upload for item, upload in found.items() if upload is not None}
+        if len(uploads) < len(items):
+            return None
+        sums, unreadable = await _sum_in_threads(aggregator, architecture, uploads)
+        for upload in unreadable:
+            store.discard_upload(upload)
+        return None if unreadable else sums
 
-    results = await asyncio.gather(
-        *(request_sum(*item) for item in _assign_uploads(uploads).items()), return_exceptions=True
+    sums = None
+    if reduction := await asyncio.to_thread(aggregator.reduce_terms, round_number, terms):
+        sums = await sum_files(reduction[1])
+        sums = None if sums is None else [*sums, reduction[0]]
+    # The running sum may include an update that must be subtracted and cannot be read.
+    if sums is None and (sums := await sum_files(terms)) is None:
+        return None
+    return await asyncio.to_thread(aggregator.add_sums, architecture, sums)
+
+
+async def _sum_in_threads(
+    aggregator: Aggregator, architecture: Architecture, uploads: Mapping[SumTerm, HeldUpload]
+) -> tuple[list[Bytes], list[HeldUpload]]:
+    """Return partial sums, and the uploads that they omit."""
+    items, unreadable = list(uploads.items()), []
+
+    def read_items(first_index: int) -> Iterator[tuple[Bytes, float]]:
+        for term, upload in items[first_index::SUM_THREAD_COUNT]:
+            try:
+                yield read_verified(upload), term.coefficient
+            except CorruptDataError:
+                unreadable.append(upload)
+
+    sums = await asyncio.gather(
+        *(
+            asyncio.to_thread(aggregator.sum_updates, architecture, read_items(index))
+            for index in range(min(SUM_THREAD_COUNT, len(items)))
+        )
     )
-    sums = []
-    unreadable: list[str] = []
-    for result in results:
-        if isinstance(result, BaseException):
-            raise result
-        sums.append(result[1])
-        unreadable += result[0].unreadable_box_ids
-
-    # A corrupt copy is rare, so every replica is asked for another, fenced or not.
-    every_replica_answered = True
-    for replica_id in replicas.list_by_preference():
-        if not unreadable:
-            break
-        try:
-            reply, total = await request_sum(replica_id, unreadable)
-        except UnavailableError:
-            every_replica_answered = False
-        else:
-            sums.append(total)
-            unreadable = list(reply.unreadable_box_ids)
-    return PartialSums(sums, unreadable, every_replica_answered)
-
-
-def _assign_uploads(uploads: Mapping[str, HeldUpload]) -> dict[str, Sequence[str]]:
-    """Give each upload to its least loaded holder, those with the fewest holders first."""
-    loads: Counter[str] = Counter()
-    assignments: dict[str, list[str]] = defaultdict(list)
-    for entry, holders in sorted(uploads.values(), key=lambda upload: len(upload.holders)):
-        replica_id = min(holders, key=loads.__getitem__)
-        loads[replica_id] += entry.size
-        assignments[replica_id].append(entry.box_id)
-    return dict(assignments)
+    return sums, unreadable

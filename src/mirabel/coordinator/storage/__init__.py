@@ -1,1 +1,1 @@
-"""What a replica keeps on its own disk: uploads, fences, models and manifests."""
+"""What a replica keeps on its own disk: the spool, models and manifests."""

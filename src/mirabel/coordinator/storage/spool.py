@@ -1,7 +1,7 @@
 """The files that uploads are received into. They are soft state: nothing is synced.
 
-A complete upload's file is removed within a second, so it normally never leaves the page cache. An
-interrupted one's stays until its round is decided, so that the box can resume.
+A complete upload's file stays until its round is decided. So does an interrupted one's, so that the
+box can resume.
 """
 
 import asyncio
@@ -9,12 +9,14 @@ import contextlib
 import itertools
 import os
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from mirabel.common.files import Bytes
 from mirabel.coordinator.storage.buffers import allocate_buffer
+from mirabel.coordinator.storage.disk import check_free_space
 
 
 @dataclass(slots=True, eq=False)
@@ -24,6 +26,20 @@ class SpoolFile:
     box_id: str
     digest: str
     request_count: int = 0
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class CompleteFile:
+    path: Path
+    offset: int  # of the payload
+    size: int
+    remove_file: Callable[[Path], None]
+
+    def read_payload(self) -> Bytes:
+        return read_spooled(self.path, self.offset, self.size)
+
+    def remove(self) -> None:
+        self.remove_file(self.path)
 
 
 class UploadSpool:
@@ -36,13 +52,14 @@ class UploadSpool:
     def __init__(self, directory: Path) -> None:
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
-        self._paths = (directory / str(number) for number in itertools.count())
+        self._directory = directory
+        self._numbers = itertools.count()  # several threads draw from it
         self._resumable: dict[str, SpoolFile] = {}  # by box
         self._executor = ThreadPoolExecutor(1, "spool")
 
     @contextlib.contextmanager
     def create_temporary_path(self) -> Iterator[Path]:
-        path = next(self._paths)
+        path = self._create_path()
         try:
             yield path
         finally:
@@ -57,7 +74,7 @@ class UploadSpool:
         if not (resumes and file and (file.round, file.digest) == (round_number, digest)):
             if file and not resumes:
                 self.discard_file(file)
-            file = SpoolFile(next(self._paths), round_number, box_id, digest)
+            file = SpoolFile(self._create_path(), round_number, box_id, digest)
             if not resumes:
                 self._resumable[box_id] = file
         file.request_count += 1
@@ -67,6 +84,17 @@ class UploadSpool:
             file.request_count -= 1
             if self._resumable.get(box_id) is not file:
                 self.discard_file(file)
+
+    def keep_file(self, path: Path, offset: int, size: int) -> CompleteFile:
+        """Move the file out of the reach of any transfer that still writes to `path`. It blocks."""
+        return CompleteFile(path.rename(self._create_path()), offset, size, self._remove_file)
+
+    def write_payload(self, payload: Bytes) -> CompleteFile:
+        """It blocks."""
+        check_free_space(self._directory)
+        with self.create_temporary_path() as path:
+            path.write_bytes(payload)
+            return self.keep_file(path, 0, len(payload))
 
     def get_resumable(self, round_number: int, box_id: str) -> SpoolFile | None:
         file = self._resumable.get(box_id)
@@ -91,17 +119,8 @@ class UploadSpool:
         except FileNotFoundError:
             return 0
 
-    async def read_file_sizes(self, files: Sequence[SpoolFile]) -> list[int]:
-        """Return 0 for a file that is missing or unreadable."""
-
-        def read_size(file: SpoolFile) -> int:
-            try:
-                return file.path.stat().st_size
-            except OSError:
-                return 0
-
-        # In `_executor`, thousands of files would delay the boxes' requests for their offsets.
-        return await asyncio.to_thread(lambda: [read_size(file) for file in files])
+    def _create_path(self) -> Path:
+        return self._directory / str(next(self._numbers))
 
     def _remove_file(self, path: Path) -> None:
         self._executor.submit(path.unlink, missing_ok=True)

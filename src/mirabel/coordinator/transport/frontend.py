@@ -25,7 +25,7 @@ from mirabel.common.files import Bytes
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.api.bodies import DEFERRED_BODY, DEFERRED_BODY_HEADER, DeferredBody
 from mirabel.coordinator.config import CoordinatorConfig, WorkerCount
-from mirabel.coordinator.failovers import PAUSE_DURATION_MAX_S
+from mirabel.coordinator.health import PAUSE_DURATION_MAX_S
 from mirabel.coordinator.transport import worker
 from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.listener import (
@@ -82,6 +82,12 @@ class Frontend:
         # By worker: since when it has had uploads in its queue, and has owed the reply to a ping.
         self._busy_times_s = [math.inf] * self._worker_count
         self._ping_times_s = [math.inf] * self._worker_count
+        self._worker_received_at = -math.inf
+
+    @property
+    def receive_idle_s(self) -> float:
+        """The time since any process last received a part of an update."""
+        return time.monotonic() - max(self._worker_received_at, self.transfers.received_at)
 
     @property
     def has_silent_worker(self) -> bool:
@@ -141,11 +147,16 @@ class Frontend:
         else:
             raise ConnectionResetError("the worker has exited")
 
+    async def end_backlog(self, request: web.Request) -> None:
+        """Let other uploads proceed while this one waits for its round's commit."""
+        if (body := request.get(DEFERRED_BODY)) and body.worker_index in self._channels:
+            await self._channels[body.worker_index].call("end_backlog", body.token)
+
     async def post_file(
-        self, url: str, headers: Mapping[str, str], prefix: bytes, path: Path, content: Bytes
+        self, url: str, headers: Mapping[str, str], prefix: bytes, path: Path | None, content: Bytes
     ) -> tuple[int, bytes]:
         """`content` is that of the file at `path`."""
-        if not (channels := list(self._channels.values())):
+        if path is None or not (channels := list(self._channels.values())):
             return await self.transfers.post_content(url, headers, prefix, content)
         channel = channels[next(self._post_counter) % len(channels)]
         status, body = await channel.call("post_file", url, headers, prefix, path)
@@ -228,7 +239,8 @@ class Frontend:
                 interval_count = MISSED_INTERVAL_COUNT_MAX
                 await asyncio.sleep(PING_INTERVAL_S / PINGS_PER_INTERVAL)
                 sent_s = self._ping_times_s[index] = time.monotonic()
-                busy_s = await channel.call("answer_ping")
+                busy_s, received_at = await channel.call("answer_ping")
+                self._worker_received_at = max(self._worker_received_at, received_at)
                 self._ping_times_s[index] = math.inf
                 self._busy_times_s[index] = time.monotonic() - busy_s if busy_s else math.inf
                 if time.monotonic() - sent_s > PAUSE_DURATION_MAX_S:

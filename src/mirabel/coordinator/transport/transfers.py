@@ -7,6 +7,7 @@ instead of all being late. A transfer between replicas takes none.
 import asyncio
 import contextlib
 import io
+import math
 import socket
 import ssl
 import time
@@ -26,8 +27,8 @@ from mirabel.coordinator.transport.turns import TurnQueue
 from mirabel.wire.resolver import LastAddressResolver
 
 CHUNKS_PER_ITERATION = 4  # a handshake takes about as long
-# While uploads of this total size wait for the replica, the others stay at their senders. It keeps
-# the spool in the page cache. It also caps the rate, since a receipt can take seconds on a WAN.
+# While uploads of this total size wait for the replica, the others stay at their senders. It caps
+# the rate, since forwarding an update can take seconds on a WAN.
 BACKLOG_BYTES_MAX = 256 << 20
 BACKLOG_UPLOAD_BYTES_MIN = 512 << 10  # a smaller upload counts as this much
 # A chunk that waits for its write is in this process's memory, so this many fill the backlog.
@@ -71,6 +72,7 @@ class Transfers:
             )
         )
         self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, BACKLOG_BYTES_MAX)
+        self.received_at = -math.inf  # the latest chunk of an update, on `time.monotonic`
         self._download_turns = TurnQueue(CHUNKS_PER_ITERATION)
         # A hung disk must not block the event loop, and a peer's file must not wait for a box's.
         self._box_executor = ThreadPoolExecutor(1, "box-files")
@@ -105,6 +107,7 @@ class Transfers:
                 request[AWAITS_BODY] = True
                 chunk = await _read_chunk(request, end_offset - offset)
                 request[AWAITS_BODY] = False
+                self.received_at = time.monotonic()
                 executor = self._box_executor if is_from_box else self._peer_executor
                 with self.upload_turns.track_backlog(
                     BACKLOG_BYTES_MAX // UNWRITTEN_CHUNK_COUNT_MAX

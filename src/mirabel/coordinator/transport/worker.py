@@ -85,7 +85,7 @@ class Worker:
         application.add_routes(
             [
                 web.put("/v1/rounds/{round}/updates/{box_id}", self._relay_upload),
-                web.post("/v1/replica/appends", self._relay_append),
+                web.post("/v1/replica/uploads", self._relay_copy),
                 web.get("/v1/models/{digest}", self._relay_download, allow_head=False),
                 web.get("/v1/deltas/{digest}", self._relay_download, allow_head=False),
                 web.route("*", "/{path:.*}", self._relay_request),
@@ -93,10 +93,14 @@ class Worker:
         )
         return application
 
-    async def answer_ping(self) -> float:
-        """Return for how long uploads have been queueing here."""
+    async def answer_ping(self) -> tuple[float, float]:
+        """Return for how long uploads have been queueing here, and `Transfers.received_at`."""
         self._ping_time_s = time.monotonic()
-        return self._transfers.upload_turns.get_busy_duration_s()
+        return self._transfers.upload_turns.get_busy_duration_s(), self._transfers.received_at
+
+    async def end_backlog(self, token: str) -> None:
+        if token in self._deferred:
+            self._deferred[token][1].close()
 
     async def release_memory(self) -> None:
         gc.collect()
@@ -120,7 +124,7 @@ class Worker:
             backlog.enter_context(self._transfers.track_upload(request))
             return await self._relay_head(request, backlog)
 
-    async def _relay_append(self, request: web.Request) -> web.StreamResponse:
+    async def _relay_copy(self, request: web.Request) -> web.StreamResponse:
         cancel_on_disconnect()
         return await self._relay_head(request, contextlib.ExitStack())
 

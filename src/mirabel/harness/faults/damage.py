@@ -18,7 +18,7 @@ _PATTERNS: dict[FileKind, str] = {
     "etcd_database": "etcd*/*/member/snap/db",
     "etcd_snapshot": "etcd*/*/member/snap/*.snap",
     "log_record": "metadata*.copy",
-    "upload_log": "uploads/*.segment",
+    "upload_log": "spool/*",
     "blob": "blobs/[!.]*",
     "second_record": "progress*",
 }

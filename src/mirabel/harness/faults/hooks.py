@@ -28,8 +28,14 @@ from mirabel.harness.history.events import EventWriter, ReceiptObservation, Tran
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
 from mirabel.learning.model.model import Model, preload_model
-from mirabel.wire.boxes import Directive, Receipt, Report
-from mirabel.wire.client import CoordinatorClient, RefusedError, UnavailableError, Upload
+from mirabel.wire.boxes import Directive, Receipt, Report, UploadStatus
+from mirabel.wire.client import (
+    CoordinatorClient,
+    RefusedError,
+    UnavailableError,
+    Upload,
+    find_receipt,
+)
 
 HOOKS_CLASS = f"{__name__}:ScenarioClusterHooks"
 
@@ -106,9 +112,10 @@ class ScenarioHooks(BoxHooks):
         payload = self.faults.alter_update(payload, header.key.base_version, self.get_time_s())
         return Checkpoint(header, payload)
 
-    def record_receipt(self, receipt: Receipt) -> None:
-        time_s = max(self._clock.get_time_s(), 0.0)
-        self._writer.append_event(ReceiptObservation(time_s=time_s, receipt=receipt))
+    def record_receipt(self, receipt: Receipt | None) -> None:
+        if receipt is not None:
+            time_s = max(self._clock.get_time_s(), 0.0)
+            self._writer.append_event(ReceiptObservation(time_s=time_s, receipt=receipt))
 
     def on_bytes_transferred(self, sent_bytes: int, received_bytes: int) -> None:
         # The first download of version 1 is installation, not the cost of a round.
@@ -142,7 +149,7 @@ class _ScenarioClient(CoordinatorClient):
         directive = await super().send_report(report)
         return self._hooks.faults.alter_directive(directive, self._hooks.get_time_s())
 
-    async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt:
+    async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt | None:
         hooks = self._hooks
         if hooks.faults.flood_time_s is not None:
             await asyncio.sleep(max(hooks.faults.flood_time_s - hooks.get_time_s(), 0.0))
@@ -154,6 +161,11 @@ class _ScenarioClient(CoordinatorClient):
         hooks.record_receipt(receipt)
         self._start_duplicates(upload)
         return receipt
+
+    async def read_upload_status(self, upload: Upload) -> UploadStatus:
+        status = await super().read_upload_status(upload)
+        self._hooks.record_receipt(find_receipt(upload, status))
+        return status
 
     def _start_duplicates(self, upload: Upload) -> None:
         async def send_duplicate(url: str) -> None:

@@ -8,7 +8,7 @@ import numpy as np
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.agent.reporter import REPORT_BYTES
 from mirabel.box.agent.round_machine import (
-    RECEIPT_TIMEOUT_S,
+    REPLY_TIMEOUT_S,
     CancelUpload,
     Effect,
     QueryUpload,
@@ -380,7 +380,7 @@ class SimulatedBox:
         # The grace is only for an upload that began before the round's end.
         if self._link.find_online_time(start_s) < end_s:
             self._upload_end_s, sent = self._link.transfer_bytes(
-                "up", len(upload.payload), start_s, end_s + GRACE_MAX_S + RECEIPT_TIMEOUT_S
+                "up", len(upload.payload), start_s, end_s + GRACE_MAX_S + REPLY_TIMEOUT_S
             )
             coordinator_count = self._context.scenario.coordinator_count
             self._up_bytes += sent * (
@@ -410,4 +410,4 @@ class SimulatedBox:
             self._accepted = (upload.round, upload.payload, StoredUpdate(upload.digest, summary))
             self._recorder.record_receipt(now_s, upload.round, self.id, upload.digest)
         is_same = self._accepted[2].digest == upload.digest
-        return UploadOutcome.RECEIPT if is_same else UploadOutcome.REFUSED
+        return UploadOutcome.ACCEPTED if is_same else UploadOutcome.REFUSED

@@ -13,6 +13,8 @@ from mirabel.common.structs import Settings
 ONSET_BOX_COUNT = 3
 # In a large fleet, false alarms alone reach that count, so an onset needs this share of it.
 _ONSET_BOX_FRACTION = 0.02
+# But this many alarms are an onset in any fleet, such as the buses that leave one stadium.
+_ONSET_BOX_COUNT_MAX = 300
 _ONSET_WINDOW_PERIODS = 0.5
 # After every box was silent, those that run have reported again within this time.
 _RETURN_PERIODS = 0.25
@@ -118,4 +120,5 @@ class EarlyCommitRule:
 
 
 def _compute_alarm_count_min(box_count: int) -> float:
-    return max(min(ONSET_BOX_COUNT, box_count), _ONSET_BOX_FRACTION * box_count)
+    share_count = min(_ONSET_BOX_FRACTION * box_count, _ONSET_BOX_COUNT_MAX)
+    return max(min(ONSET_BOX_COUNT, box_count), share_count)

@@ -7,11 +7,10 @@ from unittest.mock import MagicMock, Mock
 import msgspec
 import pytest
 
-from mirabel.coordinator.grace import BOX_FAILOVER_S
+from mirabel.coordinator.closing_rule import FAILOVER_DURATION_S
 from mirabel.wire.boxes import Health
 from mirabel.wire.client import CoordinatorClient, UnavailableError, _Attempt
 from mirabel.wire.upload_connection import Progress
-from tests.support.known_issues import mark_known_issue
 from tests.wire.test_quorum_return import (
     REPLIES,
     UPLOAD,
@@ -47,11 +46,9 @@ def measure_directive_delay_max_s(monkeypatch, silent_urls):
     )
 
 
-@mark_known_issue("a wait for the silent replica and a new connection together exceed the grace")
 def test_upload_with_a_round_trip_of_1_s_reaches_a_returned_quorum(monkeypatch):
-    limit_s = BOX_FAILOVER_S - ROUND_TRIP_S / 2  # the PUT's headers must still arrive
-    if (delay_s := measure_directive_delay_max_s(monkeypatch, "")) > limit_s:
-        pytest.fail(f"delay_s without a silent replica = {delay_s}, expected at most {limit_s}")
+    limit_s = FAILOVER_DURATION_S - ROUND_TRIP_S / 2  # the PUT's headers must still arrive
+    assert measure_directive_delay_max_s(monkeypatch, "") <= limit_s
     assert measure_directive_delay_max_s(monkeypatch, "c") <= limit_s
 
 
@@ -73,14 +70,11 @@ def measure_abort_time_s(monkeypatch, slow_reply_s):
     return measure_success_time_s(monkeypatch, OutageSession("", 0, 0.6), watch_stalled_upload)
 
 
-@mark_known_issue("`dead_timeout_s` keeps the value of one slow reply, although fast ones follow")
 def test_stalled_upload_reconnects_within_10_s_after_one_slow_reply(monkeypatch):
-    if (time_s := measure_abort_time_s(monkeypatch, slow_reply_s=0.0)) >= 10:
-        pytest.fail(f"time_s without a slow reply = {time_s}, expected under 10")
+    assert measure_abort_time_s(monkeypatch, slow_reply_s=0.0) < 10
     assert measure_abort_time_s(monkeypatch, slow_reply_s=4.0) < 10
 
 
-@mark_known_issue("`put_update` only detaches the connection, so the kernel sends the old body")
 async def test_upload_that_gets_408_discards_its_unsent_bytes():
     session, connection = MagicMock(), Mock()
     session.request().__aenter__.return_value = MagicMock(status=408)

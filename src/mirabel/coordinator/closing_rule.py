@@ -1,0 +1,103 @@
+"""When a round closes. Only the number of counted updates and the commit's delay depend on it.
+
+A round closes at its end, unless expected updates are missing. It then waits while uploads
+progress, for at most `get_wait_limit_s`. If nearly all have arrived, or the round is early, it
+waits one grace period at most. See journal/close-and-receipt.md.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Hashable, Mapping
+from typing import NamedTuple
+
+from mirabel.common.structs import Message
+from mirabel.scheduling.upload_timing import get_failover_s, get_grace_s, get_wait_limit_s
+from mirabel.wire.boxes import Report
+
+# Nearly all updates have arrived if no model lacks more than this fraction at the round's end,
+MISSING_FRACTION_MAX = 0.05
+# or more than this one during the wait, when the last ones are the tail of a flood,
+LATER_MISSING_FRACTION_MAX = 0.01
+# or if the fleet lacks no more than this many.
+MISSING_COUNT_MAX = 2
+# Boxes that wait for a failed replica show no progress on any other. Within this time each has sent
+# a report or an upload, seen it time out, and connected again.
+FAILOVER_DURATION_S = 15.0
+# For this long after a failure, an upload may be a box's second transfer, and so is no straggler.
+RESEND_DURATION_S = 45.0
+STALL_TIMEOUT_MIN_S = 1.0
+_SENT_RESULTS = ("uploaded", "unfinished", "unreachable")
+
+
+class UploadActivity(Message, frozen=True, kw_only=True):
+    """One replica's uploads of the open round."""
+
+    held_count: int = 0
+    started_box_ids: tuple[str, ...] = ()  # not held yet; listed only near the round's end
+    has_queue: bool = False  # uploads wait for the replicas, perhaps of boxes that it cannot name
+    idle_s: float = math.inf  # since any upload last made progress
+    failure_age_s: float = math.inf  # since it saw a replica or a worker fail, or an outage end
+
+
+class RoundProgress(NamedTuple):
+    expected: Mapping[str, Hashable]  # each box's model
+    held_box_ids: Collection[str]
+    activities: Collection[UploadActivity]  # of the replicas that accept uploads
+    is_early: bool = False
+
+
+def find_expected_model(report: Report, round_number: int, is_early: bool) -> Hashable | None:
+    """Return a key for the model that the box will send an update of, or `None` if it will not.
+
+    An announcement stands for the next round too, until the box reports again.
+    """
+    announced_round = report.announced_round
+    if announced_round is None:  # a box of 0.4.0 announces nothing
+        announced_round = report.upload_round if report.upload_result in _SENT_RESULTS else 0
+    model = (report.serving_variant, bool(report.demand.alarm_task_indices))
+    # Only a box with a drift uploads in an early round, which the others may not have heard of.
+    if announced_round < max(round_number - 1, 1) or (is_early and not any(model)):
+        return None
+    return model
+
+
+class ClosingRule:
+    """The state of one round."""
+
+    def __init__(self, round_period_s: float) -> None:
+        self._limit_s = get_wait_limit_s(round_period_s)
+        self._grace_s = get_grace_s(round_period_s)
+        # Paced uploads end this long before the round does, so a dropout delays nothing.
+        margin_s = max(get_failover_s(round_period_s), STALL_TIMEOUT_MIN_S)
+        self._stall_timeout_s = min(margin_s, self._grace_s)
+        self._grace_end_s = math.inf
+        self._missing_fraction_max = MISSING_FRACTION_MAX
+
+    def should_close(self, progress: RoundProgress, waited_s: float) -> bool:
+        """`waited_s` is the time since the round's end in which this replica had a quorum."""
+        activities = progress.activities
+        expected = dict.fromkeys(key for item in activities for key in item.started_box_ids)
+        expected |= progress.expected
+        missing = Counter(expected[key] for key in expected if key not in progress.held_box_ids)
+        has_queue = any(item.has_queue for item in activities)
+        if not (missing or has_queue):
+            return True
+        if waited_s >= (self._grace_s if progress.is_early else self._limit_s):
+            return True
+        totals = Counter(expected.values())
+        totals[None] = len(progress.held_box_ids) + missing[None]  # boxes that announced nothing
+        fraction, self._missing_fraction_max = (
+            self._missing_fraction_max,
+            LATER_MISSING_FRACTION_MAX,
+        )
+        failure_age_s = min((item.failure_age_s for item in activities), default=0.0)
+        if has_queue or failure_age_s < RESEND_DURATION_S:
+            self._grace_end_s = math.inf
+        elif missing.total() <= MISSING_COUNT_MAX or all(
+            count <= fraction * totals[key] for key, count in missing.items()
+        ):
+            self._grace_end_s = min(self._grace_end_s, waited_s + self._grace_s)
+        return waited_s >= self._grace_end_s or (
+            failure_age_s >= FAILOVER_DURATION_S
+            and min(item.idle_s for item in activities) >= self._stall_timeout_s
+        )

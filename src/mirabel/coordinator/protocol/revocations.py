@@ -1,0 +1,44 @@
+"""Keeps the update of a revoked credential out of every commit that follows the revocation."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Protocol
+
+from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
+
+# Each revocation writes this key in its transaction. Only the revision has a meaning.
+REVOCATIONS_KEY = "revocations"
+
+
+class Generations(Protocol):
+    async def refresh_cache(self) -> None:
+        """Update the cache from a read that starts after this call."""
+
+    def get_box_generation(self, box_id: str) -> int: ...
+
+
+async def read_revocation_marker(metadata: MetadataStore) -> dict[str, Entry]:
+    """Return the part of a `swap_entries` that conflicts with any later revocation."""
+    return {REVOCATIONS_KEY: await metadata.read_key(REVOCATIONS_KEY) or Entry(b"0", 0)}
+
+
+@dataclass(frozen=True)
+class Revocations:
+    metadata: MetadataStore
+    generations: Generations
+
+    def is_valid(self, entry: UploadEntry) -> bool:
+        """By the cache. `read_guard` confirms it."""
+        return entry.generation in (None, self.generations.get_box_generation(entry.box_id))
+
+    async def read_guard(self, entries: Iterable[UploadEntry]) -> dict[str, Entry]:
+        """Return a marker that is unchanged only while every one of `entries` is valid."""
+        try:
+            marker = await read_revocation_marker(self.metadata)
+            await self.generations.refresh_cache()
+        except MetadataUnavailableError as error:
+            raise UnavailableError(f"the metadata store is unavailable: {error}") from None
+        if not all(map(self.is_valid, entries)):
+            raise UnavailableError("a box was revoked during the close")
+        return marker
