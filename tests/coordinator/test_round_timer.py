@@ -305,7 +305,7 @@ def test_the_round_waits_for_the_replicas_own_backlog(times_s, expected_s):
 
 @pytest.mark.parametrize(
     ("is_waiting", "delay_s", "expected"),
-    [(False, 31, True), (True, 119, False), (True, 151, True)],
+    [(False, 31, True), (False, 29, False), (True, 400, False)],
 )
 def test_a_round_that_waits_for_uploads_is_not_overdue(is_waiting, delay_s, expected):
     heartbeat = SimpleNamespace(is_closing=False, is_awaiting_uploads=is_waiting)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import math
 import os
 import select
 import threading
@@ -14,13 +13,11 @@ import pytest
 
 from mirabel.coordinator import access, node
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
-from mirabel.coordinator.health import is_close_overdue
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 from tests.box.serving.test_boot import is_listening
 from tests.box.serving.test_label_durability import LabelDisk, encode_label
-from tests.coordinator.test_round_timer import ScheduledNode, ScheduledUploads
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
 from tests.support.serving import (
@@ -48,12 +45,6 @@ async def test_round_ends_on_time_after_a_reboot_of_every_machine(tmp_path, monk
         await wait_until_async(lambda: path.read_text() != saved)
         status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
         assert status.fleet.remaining_s <= 300
-
-
-@mark_known_issue("a round with uploads in flight is overdue only after 70 s")
-async def test_stuck_round_with_an_upload_in_flight_is_reported_after_30_s():
-    heartbeats = ScheduledNode(a=ScheduledUploads([math.inf])).collect_heartbeats()
-    assert is_close_overdue(heartbeats, remaining_s=-31)
 
 
 @mark_known_issue("without a quorum, a replica cannot tell whether a credential was replaced")

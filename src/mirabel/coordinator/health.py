@@ -6,14 +6,11 @@
 from collections.abc import Mapping
 
 from mirabel.coordinator.heartbeat import Heartbeat
-from mirabel.scheduling.upload_timing import WAIT_LIMIT_MAX_S
 
 # A round that no replica is closing this long after its end is stuck, and so is a close that lasts
 # the second time. Every replica then tries to close it.
 UNCLOSED_DURATION_MAX_S = 30.0
 CLOSE_DURATION_MAX_S = 600.0
-# This replaces the first while a closer waits for uploads.
-UPLOADING_DURATION_MAX_S = WAIT_LIMIT_MAX_S + UNCLOSED_DURATION_MAX_S
 # A box's request times out after 2 s, so a shorter pause than this moves no box.
 PAUSE_DURATION_MAX_S = 1.5
 # A replica that holds less than this fraction of another's updates would have to fetch the rest.
@@ -55,8 +52,9 @@ def find_blocked_reason(heartbeats: Heartbeats, own_id: str) -> str | None:
 def is_close_overdue(heartbeats: Heartbeats, remaining_s: float) -> bool:
     if _is_close_running(heartbeats):
         return -remaining_s > CLOSE_DURATION_MAX_S
-    is_uploading = any(item and item.is_awaiting_uploads for item in heartbeats.values())
-    return -remaining_s > (UPLOADING_DURATION_MAX_S if is_uploading else UNCLOSED_DURATION_MAX_S)
+    # The closing rule bounds that wait, which may start long after the end if a quorum was lost.
+    is_waiting = any(item and item.is_awaiting_uploads for item in heartbeats.values())
+    return not is_waiting and -remaining_s > UNCLOSED_DURATION_MAX_S
 
 
 def select_closer(heartbeats: Heartbeats, leader_id: str | None) -> str:

@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-from mirabel.coordinator.protocol.messages import Fence, RefusalError, Reply
+from mirabel.coordinator.protocol.messages import ListUploads, RefusalError, Reply
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
 
@@ -22,11 +22,11 @@ def test_replica_that_refused_while_it_recovered_is_asked_again():
             raise RefusalError("recovering", "the replica is recovering")
         return reply, b""
 
-    async def write_fence():
+    async def list_uploads():
         acceptor = Mock(handle_request=AsyncMock(return_value=(reply, b"")))
         peers = Mock(call=call_peer, is_responsive=is_responsive)
         replicas = ReplicaSet("own", ("own", "hung", "restarted"), acceptor, peers)
-        return await replicas.write_majority(Fence(1, False))
+        return await replicas.write_majority(ListUploads(1))
 
     with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
-        assert runner.run(write_fence()).keys() == {"own", "restarted"}
+        assert runner.run(list_uploads()).keys() == {"own", "restarted"}

@@ -1,0 +1,44 @@
+# The receipt follows the commit
+
+**Problem.** In 0.4.0 a receipt meant that a majority had fsynced the update and etcd had registered it. With 1,000 real boxes and a
+crash in the flood, a commit took 15 to 19 s, and one run of three counted 908 updates. The close could not know what was still coming, so
+four modules and six heartbeat fields guessed. Each fix of the guess left a case: a backlog of 70 s, a returned quorum, two slow boxes.
+
+**Cause.** The replicas were made responsible for data that the box already had on its own disk, and nobody told them whom to expect.
+
+## The design
+
+- The box's outbox is the durable copy. Replicas hold updates unsynced, and the receipt is the manifest's entry.
+- Only the close of an update's own round can count it, and one swap decides that round. That replaces the fence and the register.
+- Boxes announce their updates, so a round with nothing missing closes at once, even after a crash. 0.4.0 always waited 8 s then.
+
+This supersedes [receipt-register.md](receipt-register.md), [receipts-after-fsync.md](receipts-after-fsync.md), the fence and the summation of
+[round-protocol.md](round-protocol.md), and the notes on the grace and on a command's fence.
+
+## Options
+
+The figures in this table are a simulation's or a prototype's, in added points of bad answers unless stated.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A late update | Dropped: +2.4 and +0.5 with 30% late. Applied unchanged in the next round: +2.5 and +0.2, and with ResNet-18 41.9% wrong against 38.3% dropped, since it repeats a correction. With the missed step subtracted: 0.3 to 0.7 better than dropped | Never applied. Its labels count in the box's next update. It is not sent again either: the announcement lists it as late with no bytes. Subtraction is not built |
+| How long to wait | A commit after 2 s: +0.6 and -0.1. After 10 s: +2.7 and +2.2 | 2 s for stragglers. A flood or a crash would lose far more than 30%, so it gets up to a period |
+| Who sums | Each holder, as before, or the closer. Two partial sums that share a resent update cannot be merged | The closer. Every live replica holds and presums everything, so a new closer starts with nothing to do |
+| What a box of 0.4.0 is told | 200 on arrival, which it takes for a receipt; or 102 until the commit | The second, since the first breaks the receipt's promise. Its planner takes the wait for transfer time, so it trains less |
+| How copies travel | Pushes alone fail across a one-way cut and after a restart. Fetches alone bypass the workers, and miss a replica that nobody can call | Push on arrival, and fetch what has been missing for 0.5 s |
+| When 202 is sent | After the local copy: the box would need up to a report interval to notice that replica's death | After a majority, so that one failure needs no box |
+| Revocations | A linearizable read for each upload, as before; or a comparison in the swap | The swap. It also withdraws an update that arrived before the revocation. Only `revoke` writes the compared key, so enrolling a fleet cannot starve a close |
+| A command | A fence with timeouts of 25 s and 10 minutes, or a competing swap | The swap. A close that wins commits one more version, which the rollback then replaces |
+
+## Wrong guesses in the closing rule
+
+- **One threshold for "nearly all".** At 99%, 2% of slow links hold every round until half of them finish. At 95%, the tail of a flood is
+  cut: 6,000 uploads in 70 s need 3.5 s for the last 5%. So it is 95% at the round's end, and 99% during a wait.
+- **A bound from the round's end.** A quorum that returns after it would close an empty round while every update waits in an outbox. The bound counts only time with a quorum.
+- **Waiting for every announced box.** A bus that enters a tunnel would cost the whole bound. Without progress the round closes, and only a replica's failure excuses silence.
+- **Weights.** Boxes are counted, not weighted: an update's weight is known only once it is trained.
+
+## Testing
+
+With no uploads to recover, the simulation stopped catching two planted bugs of recovery, because blobs reach every replica within
+milliseconds. A third of its worlds, and those of the focused searches, now keep blobs on a bare majority while faults last.
