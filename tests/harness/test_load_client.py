@@ -1,5 +1,7 @@
 """The load generator's HTTP client, against sockets that the test answers by hand."""
 
+import os
+import resource
 import socket
 import time
 
@@ -105,19 +107,42 @@ def test_failures_are_told_apart(exchange):
     assert exchange.client.pending_count == 0
 
 
+def test_unanswered_requests_never_exhaust_the_descriptors():
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with socket.create_server(("127.0.0.1", 0), backlog=512) as listener:
+        descriptor_count = len(os.listdir("/proc/self/fd"))  # noqa: PTH208
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count + 100, limits[1]))
+        try:
+            exchange = Exchange(listener)
+            other = Endpoint(socket.AF_INET, listener.getsockname())
+            exchange.client.open_connections(other, 50)
+            for _ in range(50):
+                exchange.send_request()
+            assert not exchange.replies  # the idle connections were closed first
+            for _ in range(250):
+                exchange.send_request()
+            assert len(exchange.replies) + exchange.client.pending_count == 300
+            assert 50 < exchange.client.pending_count < 100
+            exchange.client.expire_requests(time.monotonic_ns())
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert [reply[0] for reply in exchange.replies] == [STATUS_NO_REPLY] * 300
+
+
 @pytest.mark.parametrize(
     ("status", "body", "expected"),
     [
         (200, b'{"id":"7","model_version":"3","outputs":[{"data":[2]}]}', (200, 3, 2)),
         (200, b'{"id":"7","model_version":"3","outputs":[{"data":[false,true]}]}', (200, 3, 2)),
-        (200, b'{"id":"7","model_version":"3","outputs":[{"data":[0,1]}]}', (502, 0, None)),
-        (200, b'{"id":"8","model_version":"3","outputs":[{"data":[2]}]}', (502, 0, None)),
-        (200, b'{"id":"7","outputs":[{"data":[2]}]}', (502, 0, None)),
-        (200, b'{"id":"7","model_version":"new","outputs":[{"data":[2]}]}', (502, 0, None)),
-        (200, b'{"id":"7","model_version":"3","outputs":[]}', (502, 0, None)),
-        (503, b'{"error":"refused: overload"}', (503, 0, None)),
-        (503, b'{"error":"internal"}', (502, 0, None)),
+        (200, b'{"id":"7","model_version":"3","outputs":[{"data":[0,1]}]}', (502, 0, 0)),
+        (200, b'{"id":"7","model_version":"3","outputs":[{"data":[-1]}]}', (502, 0, 0)),
+        (200, b'{"id":"8","model_version":"3","outputs":[{"data":[2]}]}', (502, 0, 0)),
+        (200, b'{"id":"7","outputs":[{"data":[2]}]}', (502, 0, 0)),
+        (200, b'{"id":"7","model_version":"new","outputs":[{"data":[2]}]}', (502, 0, 0)),
+        (200, b'{"id":"7","model_version":"3","outputs":[]}', (502, 0, 0)),
+        (503, b'{"error":"refused: overload"}', (503, 0, 0)),
+        (503, b'{"error":"internal"}', (502, 0, 0)),
     ],
 )
 def test_reply_must_echo_the_id_and_name_a_version(status, body, expected):
-    assert parse_reply(status, body, 7, 1) == (*expected[:2], [expected[2]])
+    assert parse_reply(status, body, 7, 1) == (*expected[:2], (expected[2],), None)

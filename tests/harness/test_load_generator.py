@@ -1,5 +1,6 @@
 """Shard processes against a real inference server."""
 
+import json
 import os
 import signal
 import socket
@@ -18,6 +19,7 @@ from mirabel.harness.history.requests import STATUS_NO_REPLY, list_request_files
 from mirabel.harness.history.run import create_history
 from mirabel.harness.load.generator import _resolve_endpoint, compute_tick_ns, start_shards
 from mirabel.harness.load.messages import LabelEntry
+from mirabel.harness.load.recorder import LiveCounters, Recorder
 from mirabel.harness.load.schedule import Schedule
 from mirabel.harness.load.shard import Shard
 from mirabel.harness.results.summary import summarize_run
@@ -139,11 +141,46 @@ def test_unconfirmed_labels_are_posted_again(tmp_path, monkeypatch, replies, exp
     workload = create_workload(create_scenario(box_count=1), POOLS, tmp_path, RunClock())
     create_history(tmp_path, describe_run(workload, "dpp", 1))
     shard = Shard(workload, "load", {0: Mock()}, 0)
-    shard._queue_label(0, LabelEntry("task", 2, "token"))
+    shard._queue_label(time.monotonic_ns(), 0, LabelEntry("task", 2, "token"))
     for second in range(100):
         shard._send_due_labels(time.monotonic_ns() + second * 10**9)
     shard._recorder.close(0)
     assert messages == [messages[0]] * expected_count
+
+
+def test_each_task_of_a_request_is_scored_and_labelled_by_token_or_by_id():
+    writer = Mock()
+    recorder = Recorder(writer, LiveCounters(2, 3), SPEC.tasks, 150)
+
+    def add_reply(request_id, route, answers, status=200, **fields):
+        """The true label is 1, and the sent label is 2 except for the second task."""
+        tasks = range(3) if route == 3 else [route]
+        entries = [[1, 5_000_000, task, 0, 1, -1 if task == 1 else 2, route] for task in tasks]
+        outputs = [{"data": [answer]} for answer in answers]
+        body = {"id": str(request_id), "model_version": "4", "outputs": outputs} | fields
+        request = (np.array(entries).tobytes(), request_id, 7_000_000)
+        recorder.add_reply(request, status, json.dumps(body).encode(), 9_000_000)
+
+    add_reply(10, 3, [1, 0, 1], parameters={"label_token": "token"})
+    add_reply(11, 0, [1], 503, error="refused: overload")
+    add_reply(12, 2, [0])
+    add_reply(13, 3, [1, 1])
+    labels = recorder.record_replies(1_000_000)
+    (requests,) = writer.append_requests.call_args.args
+    assert requests[["status", "version", "task_index", "correct"]].tolist() == [
+        *[(200, 4, task, task != 1) for task in range(3)],
+        (503, 0, 0, False),
+        (200, 4, 2, False),
+        *[(502, 0, task, False) for task in range(3)],
+    ]
+    times = requests[["scheduled_us", "send_lag_us", "latency_us", "box_index"]].tolist()
+    assert set(times) == {(5000, 1000, 3001, 1)}
+    first, _, last = SPEC.tasks
+    assert [entry for _, _, entry in labels] == [
+        LabelEntry(first.name, first.decode_label(2), "token"),
+        LabelEntry(last.name, last.decode_label(2), "token"),
+        LabelEntry(last.name, last.decode_label(2), id="12"),
+    ]
 
 
 @pytest.mark.parametrize("hosts", [("127.0.0.2", "127.0.0.1"), ("127.0.0.1", "127.0.0.2")])

@@ -6,7 +6,9 @@ another. Replies are timed by the kernel, so the caller may poll for them late.
 """
 
 import errno
+import os
 import re
+import resource
 import select
 import socket
 import time
@@ -26,6 +28,7 @@ Handler = Callable[[Any, int, bytes, int], None]
 _FIRST_RECEIVE_BYTES = 448
 _RECEIVE_BYTES = 65_536
 _HEAD_CACHE_SIZE = 4096
+_RESERVED_DESCRIPTOR_COUNT = 32  # for the files that the process opens later
 _HEAD_PATTERN = re.compile(rb"HTTP/1\.1 (\d{3}).*?\r\ncontent-length: *(\d+)", re.I | re.DOTALL)
 
 
@@ -54,13 +57,18 @@ class HttpClient:
         self._requests: dict[int, tuple[Handler, Any, int]] = {}
         self._heads: dict[bytes, tuple[int, int, bool]] = {}
         self._wall_offset_ns = 0
+        self._endpoints: set[Endpoint] = set()
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        used_count = len(os.listdir("/proc/self/fd")) + _RESERVED_DESCRIPTOR_COUNT  # noqa: PTH208
+        self._connection_count_max = max(descriptor_limit - used_count, 1)
 
     @property
     def pending_count(self) -> int:
         return len(self._requests)
 
     def open_connections(self, endpoint: Endpoint, count: int) -> None:
-        endpoint.idle_connections += [self._connect(endpoint) for _ in range(count)]
+        for _ in range(count):
+            endpoint.idle_connections.append(self._connect(endpoint))
 
     def send_request(
         self, endpoint: Endpoint, message: bytes, handler: Handler, context: Any, now_ns: int
@@ -88,11 +96,25 @@ class HttpClient:
             descriptor, (_, _, sent_ns) = next(iter(self._requests.items()))
             if sent_ns >= sent_before_ns:
                 return
-            self._read(self._connections[descriptor])
-            if descriptor in self._requests:
-                self._close(self._connections[descriptor])
+            self._abandon_request(descriptor)
+
+    def _abandon_request(self, descriptor: int) -> None:
+        self._read(self._connections[descriptor])
+        if descriptor in self._requests:
+            self._close(self._connections[descriptor])
+
+    def _release_descriptor(self) -> None:
+        """Close an idle connection or, without one, abandon the oldest request as unanswered."""
+        endpoint = max(self._endpoints, key=lambda endpoint: len(endpoint.idle_connections))
+        if endpoint.idle_connections:
+            self._close(endpoint.idle_connections[0])
+        else:
+            self._abandon_request(next(iter(self._requests)))
 
     def _connect(self, endpoint: Endpoint) -> _Connection:
+        self._endpoints.add(endpoint)
+        while len(self._connections) >= self._connection_count_max:
+            self._release_descriptor()
         stream = socket.socket(endpoint.family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         stream.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)

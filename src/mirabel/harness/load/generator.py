@@ -11,11 +11,11 @@ from urllib.parse import urlsplit
 
 from mirabel.common.errors import InputError
 from mirabel.harness.load.client import Endpoint
-from mirabel.harness.load.shard import Shard, Workload, estimate_connection_count
+from mirabel.harness.load.shard import Shard, Workload, compute_timeout_s, estimate_connection_count
 from mirabel.harness.workers import Workers
 
 # About a quarter of what one core sends, so that a shard keeps up while the host slows its vCPU.
-_SHARD_RATE_PER_S = 5_000
+_SHARD_RATE_PER_S = 9_000
 # Among many boxes a wake-up finds cold caches, and costs as much as two requests. A longer tick
 # saves that time but adds to the send lag, so it grows with the shards per core. See
 # journal/load-generator.md.
@@ -32,7 +32,8 @@ def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:
     descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     count_for_rate = min(math.ceil(peak_rate / _SHARD_RATE_PER_S), len(os.sched_getaffinity(0)))
     # Requests to a paused box hold their connections until they time out.
-    count_for_descriptors = math.ceil(4 * connection_count / descriptor_limit)
+    connection_count += math.ceil(peak_rate * compute_timeout_s(workload.scenario))
+    count_for_descriptors = math.ceil(connection_count / descriptor_limit)
     return min(max(count_for_rate, count_for_descriptors, 1), len(box_indices))
 
 

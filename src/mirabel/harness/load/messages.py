@@ -1,9 +1,9 @@
 """The load generator's side of the box's HTTP interface."""
 
+import functools
 import re
 import secrets
 import struct
-from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -36,10 +36,6 @@ class _Parameters(msgspec.Struct, frozen=True, gc=False):
     label_token: str | None = None
 
 
-class _TokenAnswer(msgspec.Struct, gc=False):
-    parameters: _Parameters = _Parameters()
-
-
 class _Output(msgspec.Struct, gc=False):
     data: tuple[int | bool, ...]  # an index or a count, or a flag for each class
 
@@ -47,7 +43,8 @@ class _Output(msgspec.Struct, gc=False):
 class _Answer(msgspec.Struct, gc=False):
     id: str
     model_version: str
-    outputs: tuple[_Output, ...]
+    outputs: msgspec.Raw
+    parameters: _Parameters = _Parameters()
 
 
 class _Refusal(msgspec.Struct, gc=False):
@@ -55,7 +52,7 @@ class _Refusal(msgspec.Struct, gc=False):
 
 
 _decode_answer = msgspec.json.Decoder(_Answer).decode
-_decode_token_answer = msgspec.json.Decoder(_TokenAnswer).decode
+_decode_outputs = msgspec.json.Decoder(list[_Output]).decode
 _decode_refusal = msgspec.json.Decoder(_Refusal).decode
 
 
@@ -78,45 +75,64 @@ class InferenceEncoder:
             self._inputs = input_bytes.data
             shape = [1, *spec.input_shape]
             tensor = {"name": spec.input_name, "shape": shape, "datatype": spec.input_datatype}
-        inputs = [tensor | {"parameters": {"binary_data_size": "SIZE"}}]
-        routes = [(name, ["label"]) for name in spec.task_names]
-        routes.append((ALL_TASKS, [f"{name}.label" for name in spec.task_names]))
-        self._templates = []
-        for route_name, output_names in routes:
-            outputs = [{"name": name} for name in output_names]
-            header = msgspec.json.encode({"id": "%d", "inputs": inputs, "outputs": outputs})
-            head = (
-                b"POST /v2/models/%b/infer HTTP/1.1\r\nHost: box\r\n"
-                b"Inference-Header-Content-Length: %%d\r\nContent-Length: %%d\r\n\r\n%%b%%b"
-            )
-            self._templates.append((head % route_name.encode(), header.replace(b':"SIZE"', b":%d")))
+        self._tensor = tensor
+        self._routes = [(name, ["label"]) for name in spec.task_names]
+        self._routes.append((ALL_TASKS, [f"{name}.label" for name in spec.task_names]))
+        self._templates: dict[tuple[int, int], bytes] = {}
 
     def encode_request(self, route: int, row: int, request_id: int) -> bytes:
         tensor: bytes | memoryview
         if self._jpeg_files is None:
-            tensor = self._inputs[row * self._row_bytes : (row + 1) * self._row_bytes]
+            start = row * self._row_bytes
+            tensor = self._inputs[start : start + self._row_bytes]
         else:
             tensor = struct.pack("<I", len(self._jpeg_files[row])) + self._jpeg_files[row]
-        message, header = self._templates[route]
-        header %= (request_id, len(tensor))
-        return message % (len(header), len(header) + len(tensor), header, tensor)
+        key = (route, len(tensor))
+        return (self._templates.get(key) or self._create_template(*key)) % (request_id, tensor)
+
+    def _create_template(self, route: int, tensor_bytes: int) -> bytes:
+        """The template takes the id and the tensor."""
+        route_name, output_names = self._routes[route]
+        inputs = [self._tensor | {"parameters": {"binary_data_size": tensor_bytes}}]
+        outputs = [{"name": name} for name in output_names]
+        placeholder = "0" * _ID_DIGIT_COUNT
+        header = msgspec.json.encode({"id": placeholder, "inputs": inputs, "outputs": outputs})
+        head = (
+            f"POST /v2/models/{route_name}/infer HTTP/1.1\r\nHost: box\r\n"
+            f"Inference-Header-Content-Length: {len(header)}\r\n"
+            f"Content-Length: {len(header) + tensor_bytes}\r\n\r\n"
+        )
+        header = header.replace(b"%", b"%%").replace(placeholder.encode(), b"%d", 1)
+        template = self._templates[route, tensor_bytes] = head.encode() + header + b"%b"
+        return template
 
 
 def parse_reply(
     status: int, body: bytes, request_id: int, task_count: int
-) -> tuple[int, int, Sequence[int | None]]:
-    """Return the status, version and labels. A reply that breaks the protocol gets status 502."""
+) -> tuple[int, int, tuple[int, ...], str | None]:
+    """Return the status, the version, the labels and the label token.
+
+    The labels of any reply but an answer are 0. A reply that breaks the protocol gets status 502.
+    """
     try:
         if status == STATUS_ANSWERED:
             answer = _decode_answer(body)
-            version, labels = int(answer.model_version), list(map(_read_label, answer.outputs))
+            version, labels = int(answer.model_version), _read_labels(bytes(answer.outputs))
             if answer.id == str(request_id) and 0 <= version < 2**32 and len(labels) == task_count:
-                return status, version, labels
+                return status, version, labels, answer.parameters.label_token
         elif status != STATUS_REFUSED or _decode_refusal(body).error.startswith("refused: "):
-            return status, 0, [None] * task_count
+            return status, 0, (0,) * task_count, None
     except (msgspec.DecodeError, ValueError):
         pass
-    return STATUS_INVALID_REPLY, 0, [None] * task_count
+    return STATUS_INVALID_REPLY, 0, (0,) * task_count, None
+
+
+@functools.lru_cache(maxsize=4096)
+def _read_labels(outputs: bytes) -> tuple[int, ...]:
+    labels = tuple(map(_read_label, _decode_outputs(outputs)))
+    if not all(0 <= label < 2**63 for label in labels):
+        raise ValueError(f"labels = {labels}: expected values from 0 to 2**63 - 1")
+    return labels
 
 
 def _read_label(output: _Output) -> int:
@@ -133,12 +149,6 @@ def must_post_again(status: int, body: bytes) -> bool:
     if status == STATUS_ANSWERED:
         return b'"dropped"' in body
     return status in (STATUS_NO_CONNECTION, STATUS_NO_REPLY, STATUS_REFUSED, 504)
-
-
-def create_label_entry(answer: bytes, request_id: int, task: str, label: object) -> LabelEntry:
-    """`answer` is a body that `parse_reply` has accepted. Only labelled answers are read twice."""
-    token = _decode_token_answer(answer).parameters.label_token
-    return LabelEntry(task, label, token, None if token else str(request_id))
 
 
 def encode_labels(labels: list[LabelEntry]) -> bytes:

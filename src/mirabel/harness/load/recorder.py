@@ -1,16 +1,24 @@
-"""Collects a shard's records for the history and for the live view."""
+"""Scores a shard's replies, and records them for the history and for the live view."""
 
-from pathlib import Path
+import itertools
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
 from mirabel.harness.history.requests import (
     REQUEST_DTYPE,
+    STATUS_ANSWERED,
     Outcome,
     RequestWriter,
     classify_outcomes,
 )
+from mirabel.harness.load.messages import LabelEntry, parse_reply
+from mirabel.harness.load.schedule import decode_entries
 from mirabel.harness.shared_arrays import create_shared_array
+from mirabel.learning.model.spec import NO_LABEL, TaskSpec, is_wrong
+
+SentRequest = tuple[bytes, int, int]  # its entries in the schedule, its id and the time of the send
 
 
 class LiveCounters:
@@ -22,25 +30,65 @@ class LiveCounters:
 
 
 class Recorder:
-    def __init__(
-        self, directory: Path, shard_name: str, counters: LiveCounters, deadline_ms: float
-    ) -> None:
-        self.records: list[tuple[int, ...]] = []  # append in the order of REQUEST_DTYPE
-        self._writer = RequestWriter(directory, shard_name)
-        self._counters = counters
-        self._deadline_ms = deadline_ms
+    """Scores the replies in batches, in which the code stays in the cache."""
 
-    def flush_records(self) -> None:
-        if not self.records:
-            return
-        requests = np.array(self.records, REQUEST_DTYPE)
-        self.records.clear()
+    def __init__(
+        self,
+        writer: RequestWriter,
+        counters: LiveCounters,
+        tasks: Sequence[TaskSpec],
+        deadline_ms: float,
+    ) -> None:
+        self._writer = writer
+        self._counters = counters
+        self._tasks = tasks
+        self._tolerances = np.array([task.tolerance for task in tasks])
+        self._deadline_ms = deadline_ms
+        self._replies: list[Any] = []  # the arguments of `add_reply`, in one flat list
+
+    def add_reply(self, request: SentRequest, status: int, body: bytes, received_ns: int) -> None:
+        self._replies += (*request, status, body, received_ns)
+
+    def record_replies(self, origin_ns: int) -> list[tuple[int, int, LabelEntry]]:
+        """Return the labels that the answers need, each after its answer's time and its box."""
+        replies, self._replies = self._replies, []
+        if not replies:
+            return []
+        contents, ids, sent_ns, statuses, bodies, received_ns = (replies[i::6] for i in range(6))
+        box_indices, entries = decode_entries(b"".join(contents))
+        task_counts = np.diff(entries.find_request_starts(), append=len(box_indices))
+        results = map(parse_reply, statuses, bodies, ids, task_counts.tolist())
+        parsed_statuses, versions, answers, tokens = zip(*results, strict=True)
+        reply_indices = np.arange(len(ids)).repeat(task_counts)
+        sent, received, status, version = np.array(
+            [sent_ns, received_ns, parsed_statuses, versions], np.int64
+        )[:, reply_indices]
+        is_answered = status == STATUS_ANSWERED
+        answer = np.fromiter(itertools.chain.from_iterable(answers), np.int64)
+        tolerances = self._tolerances[entries.task_indices]
+        requests = np.empty(len(box_indices), REQUEST_DTYPE)
+        requests["scheduled_us"] = entries.time_s // 1000
+        requests["send_lag_us"] = (sent - origin_ns - entries.time_s) // 1000
+        requests["latency_us"] = (received - origin_ns - entries.time_s) // 1000 + 1
+        requests["box_index"] = box_indices
+        requests["version"] = version
+        requests["status"] = status
+        requests["task_index"] = entries.task_indices
+        requests["correct"] = is_answered & ~is_wrong(answer, entries.labels, tolerances)
         self._writer.append_requests(requests)
         outcomes = classify_outcomes(requests, self._deadline_ms)
-        box_indices = requests["box_index"]
-        np.add.at(self._counters.outcome_counts, (box_indices, requests["task_index"], outcomes), 1)
+        np.add.at(self._counters.outcome_counts, (box_indices, entries.task_indices, outcomes), 1)
         np.maximum.at(self._counters.versions, box_indices, requests["version"])
 
+        columns = np.array([reply_indices, box_indices, entries.task_indices, entries.sent_labels])
+        is_labelled = is_answered & (entries.sent_labels != NO_LABEL)
+        labels = []
+        for index, box_index, task_index, label in columns.T[is_labelled].tolist():
+            task, token = self._tasks[task_index], tokens[index]
+            request_id = None if token else str(ids[index])
+            entry = LabelEntry(task.name, task.decode_label(label), token, request_id)
+            labels.append((received_ns[index], box_index, entry))
+        return labels
+
     def close(self, scheduled_count: int) -> None:
-        self.flush_records()
         self._writer.close(scheduled_count)

@@ -1,5 +1,6 @@
 """A shard's arrivals in order of time, prepared in steps too short to delay a request."""
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -7,13 +8,20 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.harness.traffic import WINDOW_S, Traffic
+from mirabel.harness.traffic import WINDOW_S, Arrivals, Traffic
 
-# scheduled_ns, box_index, task_index, row, label, sent_label, route; as in `Arrivals`
-Arrival = list[int]
+# The time from the start of traffic in ns, the box, the route, the row, and the request's entries.
+Arrival = tuple[int, int, int, int, bytes]
 
+_COLUMN_COUNT = len(Arrivals._fields) + 1
 _SLICE_COUNT = 50  # per window; a slice is sorted and converted in one step
 _SLICE_NS = round(WINDOW_S * 1e9) // _SLICE_COUNT
+
+
+def decode_entries(content: bytes) -> tuple[NDArray[np.int64], Arrivals]:
+    """Return the box indices and the columns of concatenated entries. Their times are in ns."""
+    box_indices, *columns = np.frombuffer(content, np.int64).reshape(-1, _COLUMN_COUNT).T
+    return box_indices, Arrivals(*columns)
 
 
 class Schedule:
@@ -38,7 +46,18 @@ class Schedule:
         """Return the next arrivals, for the caller to pop. They may be empty before the end."""
         while not self._arrivals and self._slices:
             table = np.concatenate(self._slices.popleft())
-            self._arrivals.extend(table[np.argsort(table[:, 0], kind="stable")].tolist())
+            content = table[np.argsort(table[:, 1], kind="stable")].tobytes()
+            box_indices, entries = decode_entries(content)
+            starts = entries.find_request_starts()
+            offsets = [*(starts * _COLUMN_COUNT * 8).tolist(), len(content)]
+            columns = (entries.time_s, box_indices, entries.routes, entries.rows)
+            self._arrivals.extend(
+                zip(
+                    *(column[starts].tolist() for column in columns),
+                    [content[start:end] for start, end in itertools.pairwise(offsets)],
+                    strict=True,
+                )
+            )
         return self._arrivals
 
     def _generate_windows(self) -> Iterator[bool]:
@@ -51,7 +70,7 @@ class Schedule:
                     box_index, start_s, start_s + WINDOW_S
                 )
                 times_ns = (times_s * 1e9).astype(np.int64)
-                table = np.column_stack([times_ns, np.full_like(times_ns, box_index), *columns])
+                table = np.column_stack([np.full_like(times_ns, box_index), times_ns, *columns])
                 bounds = [0, *np.searchsorted(times_ns, edges_ns).tolist(), len(table)]
                 for index, parts in enumerate(slices):
                     parts.append(table[bounds[index] : bounds[index + 1]])

@@ -17,20 +17,20 @@ from mirabel.box.serving.priority import (
 from mirabel.common.errors import OperationError
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import ScenePools
-from mirabel.harness.data.sources import list_route_tasks
 from mirabel.harness.history.events import ComputeSample, EventWriter
+from mirabel.harness.history.requests import RequestWriter
 from mirabel.harness.load import messages
 from mirabel.harness.load.client import Endpoint, HttpClient
 from mirabel.harness.load.recorder import LiveCounters, Recorder
-from mirabel.harness.load.schedule import Arrival, Schedule
+from mirabel.harness.load.schedule import Schedule
 from mirabel.harness.scenario import Scenario
-from mirabel.harness.traffic import LABEL_BATCH_S, NO_LABEL, Traffic
+from mirabel.harness.traffic import LABEL_BATCH_S, Traffic
 
 _OVERDUE_NS = 1_500_000  # a shard that is further behind does not sleep
 _POLL_INTERVAL_NS = 10_000_000  # the kernel times the replies, so this adds no latency
 _MAINTENANCE_INTERVAL_NS = 60_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
-_REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
+_REPLY_GRACE_S = 1.0  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = round(LABEL_BATCH_S * 1e9)
 _LABEL_RETRY_DELAY_NS = 1_000_000_000
 _LABEL_ATTEMPT_COUNT_MAX = 5
@@ -49,6 +49,10 @@ class Workload:
     directory: Path
     clock: RunClock
     counters: LiveCounters
+
+
+def compute_timeout_s(scenario: Scenario) -> float:
+    return scenario.deadline_ms / 1000 + _REPLY_GRACE_S
 
 
 def estimate_connection_count(workload: Workload, box_index: int) -> int:
@@ -77,8 +81,8 @@ class Shard:
         self._tick_ns = tick_ns
         self._schedule = Schedule(workload.traffic, list(endpoints), scenario.duration_s)
         self._encoder = messages.InferenceEncoder(workload.pools)
-        self._tasks = workload.pools.spec.tasks
-        self._recorder = Recorder(workload.directory, name, workload.counters, scenario.deadline_ms)
+        writer, tasks = RequestWriter(workload.directory, name), workload.pools.spec.tasks
+        self._recorder = Recorder(writer, workload.counters, tasks, scenario.deadline_ms)
         self._event_writer = EventWriter(workload.directory, name)
         self._request_ids = itertools.count(messages.create_first_request_id())
         self._origin_ns = 0
@@ -103,6 +107,7 @@ class Shard:
             time.sleep(0.005)
         self._origin_ns = round(self._clock.get_origin_s() * 1e9)
         self._play_schedule()
+        self._recorder.record_replies(self._origin_ns)
         self._recorder.close(self._schedule.scheduled_count)
         # Written only now, because a write can block while the disk is busy.
         for sample in self._compute_samples:
@@ -131,52 +136,25 @@ class Shard:
                 time.sleep(max(delay_ns, self._tick_ns) / 1e9)
 
     def _send_due_requests(self) -> None:
+        send_request, encode_request = self._client.send_request, self._encoder.encode_request
+        add_reply, endpoints, origin_ns = self._recorder.add_reply, self._endpoints, self._origin_ns
+        arrivals = self._schedule.get_arrivals()
         for _ in range(_SEND_COUNT_MAX):
-            arrivals = self._schedule.get_arrivals()
-            now_ns = time.monotonic_ns()
-            if not arrivals or self._origin_ns + arrivals[0][0] > now_ns:
+            if not arrivals and not self._schedule.get_arrivals():
                 return
-            _, box_index, _, row, _, _, route = arrivals[0]
-            entries = [arrivals.popleft() for _ in list_route_tasks(route, len(self._tasks))]
+            now_ns = time.monotonic_ns()
+            if origin_ns + arrivals[0][0] > now_ns:
+                return
+            _, box_index, route, row, entries = arrivals.popleft()
             request_id = next(self._request_ids)
-            self._client.send_request(
-                self._endpoints[box_index],
-                self._encoder.encode_request(route, row, request_id),
-                self._record_reply,
-                (entries, request_id, now_ns),
-                now_ns,
-            )
+            message = encode_request(route, row, request_id)
+            request = (entries, request_id, now_ns)
+            send_request(endpoints[box_index], message, add_reply, request, now_ns)
 
-    def _record_reply(
-        self, context: tuple[list[Arrival], int, int], status: int, body: bytes, received_ns: int
-    ) -> None:
-        entries, request_id, sent_ns = context
-        status, version, answers = messages.parse_reply(status, body, request_id, len(entries))
-        for entry, answer in zip(entries, answers, strict=True):
-            offset_ns, box_index, task_index, _, label, sent_label, _ = entry
-            scheduled_ns, task = self._origin_ns + offset_ns, self._tasks[task_index]
-            self._recorder.records.append(
-                (
-                    offset_ns // 1000,
-                    (sent_ns - scheduled_ns) // 1000,
-                    (received_ns - scheduled_ns) // 1000 + 1,
-                    box_index,
-                    version,
-                    status,
-                    task_index,
-                    answer is not None and not task.is_wrong(answer, label),
-                )
-            )
-            if sent_label != NO_LABEL and answer is not None:
-                value = task.decode_label(sent_label)
-                label_entry = messages.create_label_entry(body, request_id, task.name, value)
-                self._queue_label(box_index, label_entry)
-
-    def _queue_label(self, box_index: int, entry: messages.LabelEntry) -> None:
-        now_ns = time.monotonic_ns()
+    def _queue_label(self, answered_ns: int, box_index: int, entry: messages.LabelEntry) -> None:
         batch = self._last_label_batches.get(box_index)
-        if batch is None or now_ns >= batch[0] + _LABEL_BATCH_NS:
-            batch = self._last_label_batches[box_index] = (now_ns, box_index, [])
+        if batch is None or answered_ns >= batch[0] + _LABEL_BATCH_NS or not batch[2]:
+            batch = self._last_label_batches[box_index] = (answered_ns, box_index, [])
             self._label_batches.append(batch)
         batch[2].append(entry)
 
@@ -187,9 +165,9 @@ class Shard:
                 f"the load generator fell more than {_LAG_S_MAX} s behind its schedule; "
                 "this machine needs fewer boxes (--boxes) or a lower rate"
             )
-        deadline_ns = round(self._scenario.deadline_ms * 1e6)
-        self._client.expire_requests(now_ns - deadline_ns - _REPLY_GRACE_NS)
-        self._recorder.flush_records()
+        self._client.expire_requests(now_ns - round(compute_timeout_s(self._scenario) * 1e9))
+        for label in self._recorder.record_replies(self._origin_ns):
+            self._queue_label(*label)
         self._schedule.generate_ahead(now_ns - self._origin_ns)
         if is_running:
             self._send_due_labels(now_ns)
@@ -200,6 +178,7 @@ class Shard:
         while self._label_batches and self._label_batches[0][0] + delay_ns <= now_ns:
             _, box_index, labels = self._label_batches.popleft()
             self._post_labels(_LabelPost(box_index, messages.encode_labels(labels)), now_ns)
+            labels.clear()  # closes the batch, for an earlier answer that is read later
         while self._label_retries and self._label_retries[0][0] <= now_ns:
             self._post_labels(self._label_retries.popleft()[1], now_ns)
 
