@@ -125,7 +125,7 @@ def label_frames(model, weights):
 @pytest.fixture
 def set_row_times(monkeypatch):
     def set_times(float_s, int8_s):
-        monkeypatch.setattr(precision, "_measure_row_times", lambda *_: [float_s, int8_s])
+        monkeypatch.setattr(precision, "measure_row_times", lambda *_: [float_s, int8_s])
 
     set_times(0.008, 0.002)
     return set_times

@@ -24,6 +24,7 @@ from mirabel.learning.fitting.reproducibility import check_row_independence
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.quality import assess_model
 from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.model.speed import describe_capacity
 from mirabel.learning.policy.policies import get_policy, split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
@@ -58,6 +59,8 @@ def plan_fleet(
         policy = get_policy(policy_name, policy_overrides)
         model, weights, note = anchor_model_file(spec, model_file, validation_file, policy.training)
         print_line(note)
+        if options.device.kind == "native":
+            print_line(describe_capacity(model, weights))
         if needs_small_steps(len(box_ports)) or policy.variants.shares_small_steps:
             print_line(SMALL_STEPS_NOTICE)
         elif not box_ports:

@@ -21,7 +21,7 @@ _SLICE_NS = round(WINDOW_S * 1e9) // _SLICE_COUNT
 def decode_entries(content: bytes) -> tuple[NDArray[np.int64], Arrivals]:
     """Return the box indices and the columns of concatenated entries. Their times are in ns."""
     box_indices, *columns = np.frombuffer(content, np.int64).reshape(-1, _COLUMN_COUNT).T
-    return box_indices, Arrivals(*columns)
+    return box_indices, Arrivals._make(columns)
 
 
 class Schedule:

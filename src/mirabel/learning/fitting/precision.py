@@ -1,15 +1,15 @@
 """Decide whether a model is served in 8-bit integers. See journal/int8-by-default.md."""
 
-import time
 from typing import Literal, NamedTuple
 
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
+from mirabel.learning.model.backbone import INT8_RANGES, QuantizableBackbone, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model, PreparedModel
 from mirabel.learning.model.quality import assess_model
+from mirabel.learning.model.speed import TIMED_ROW_COUNT, measure_row_times
 
 Precision = Literal["auto", "fp32", "int8"]
 
@@ -21,8 +21,6 @@ SPEEDUP_MIN = 1.2
 
 _COMPARED_ROW_COUNT_MAX = 2000
 _CALIBRATION_ROW_COUNT = 128
-_TIMED_ROW_COUNT = 4
-_TIMING_COUNT = 7
 # What a box spends on a request in any precision. It leaves a tiny model with nothing to gain.
 _REQUEST_OVERHEAD_S = 0.00025
 
@@ -67,7 +65,7 @@ def choose_precision(
         if int8_model.precision != "int8":
             reason = "the integer kernels do not compute the quantised model"
             continue
-        float_s, int8_s = _measure_row_times([float_model, int8_model], inputs[:_TIMED_ROW_COUNT])
+        float_s, int8_s = measure_row_times([float_model, int8_model], inputs[:TIMED_ROW_COUNT])
         speedup = (float_s + _REQUEST_OVERHEAD_S) / (int8_s + _REQUEST_OVERHEAD_S)
         summary = (
             f"with {candidate.layer_count} of {candidate.total_layer_count} layers in INT8, a row "
@@ -99,13 +97,3 @@ def choose_precision(
 def _measure_accuracies(prepared: PreparedModel, data: LabelledData) -> dict[str, float]:
     """Prepare the model again, for all cores."""
     return assess_model(prepared.model.prepare(prepared.weights), data).accuracies
-
-
-def _measure_row_times(models: list[PreparedModel], inputs: Array) -> list[float]:
-    """Return each model's least CPU time per row. They alternate, since a CPU's speed varies."""
-    times_s = np.empty((_TIMING_COUNT, len(models)))
-    for repeat, index in np.ndindex(times_s.shape):
-        started_at_s = time.thread_time()
-        models[index].compute_features(inputs)
-        times_s[repeat, index] = (time.thread_time() - started_at_s) / len(inputs)
-    return list(times_s.min(axis=0))

@@ -47,10 +47,16 @@ def export_model(content: bytes, read_base: Callable[[str], bytes]) -> bytes:
     if digest := model_files.get_base_digest(weights):
         weights |= model_files.decode_tensors(read_base(digest))
         del weights[model_files.BASE_DIGEST]
-    name, shape, datatype = description.input
-    spec = ModelSpec(description.tasks, input_name=name, input_shape=shape, input_datatype=datatype)
+    folded = fold_scales(description.anchoring, weights)
+    return model_files.encode_model(create_spec(description), folded, states_input=True)
+
+
+def create_spec(description: model_files.ModelDescription) -> ModelSpec:
+    """What the file does not state, such as the factory, has its default."""
+    spec = ModelSpec(description.tasks)
+    if description.input is not None:
+        name, shape, datatype = description.input
+        spec = ModelSpec(spec.tasks, input_name=name, input_shape=shape, input_datatype=datatype)
     if description.fourth_channel == "data":
         spec = msgspec.structs.replace(spec, fourth_channel="data")
-    return model_files.encode_model(
-        spec, fold_scales(description.anchoring, weights), states_input=True
-    )
+    return spec
