@@ -5,6 +5,7 @@
 #
 # WEIGHTS_DIRECTORY has, for each NAME below, timm's checkpoint NAME.safetensors and NAME-v1.safetensors:
 #   examples/resnet18/fine_tune.py FRAMES NAME-v1.safetensors --learning-rate RATE \
+#     --epochs 1 --no-augmentation \
 #     --module architectures:load_NAME --model architectures:create_NAME
 # with 100,000 frames and a RATE of 0.002, or 0.001 for convnext and 0.0004 for vit.
 # For ResNet-18, give recovery.py resnet18:create_backbone and a rate of 0.0003.

@@ -1,7 +1,8 @@
 """Fine-tune the pretrained ResNet-18 on a dataset, and write it as a model file for `--weights`.
 
 `mirabel fit` leaves a pretrained backbone as it is. Training all of it centrally, as here, gives a
-far better version 1 where the frames differ from ImageNet's photographs.
+far better version 1 where the frames differ from ImageNet's photographs. Random changes
+of light, optics and sensor make it tolerate drifts before any box has learned them.
 """
 
 import argparse
@@ -40,6 +41,7 @@ def compute_loss(
 def fine_tune(backbone: nn.Module, spec: mirabel.ModelSpec, data, arguments) -> nn.Linear:
     """Train `backbone` in place with AdamW, and return the heads of all tasks as one layer."""
     images, labels = torch.from_numpy(data.inputs), torch.from_numpy(np.stack(data.labels))
+    generator = np.random.default_rng(0)
     class_counts = [task.class_count for task in spec.tasks]
     heads = nn.Linear(backbone.eval()(images[:1] / 255).shape[1], sum(class_counts))
     network = nn.Sequential(backbone, heads).to(memory_format=torch.channels_last).train()
@@ -51,8 +53,11 @@ def fine_tune(backbone: nn.Module, spec: mirabel.ModelSpec, data, arguments) -> 
     for epoch in range(arguments.epochs):
         losses = []
         for rows in torch.randperm(len(images)).split(BATCH_SIZE):
+            batch = images[rows]
+            if arguments.augmentation:
+                batch = torch.from_numpy(mirabel.augment_images(batch.numpy(), generator))
             with torch.autocast("cpu", enabled=arguments.bfloat16):
-                features = backbone(images[rows] / 255)
+                features = backbone(batch / 255)
             all_logits = heads(features.float()).split(class_counts, dim=1)
             loss = sum(
                 compute_loss(task, logits[task_labels >= 0], task_labels[task_labels >= 0])
@@ -74,9 +79,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset_file", type=Path)
     parser.add_argument("output_file", type=Path)
-    parser.add_argument("--epochs", type=int, default=1)
+    parser.add_argument("--epochs", type=int, default=2)
     parser.add_argument("--learning-rate", type=float, default=0.002)
     parser.add_argument("--bfloat16", action="store_true", help="faster on a CPU that has it")
+    parser.add_argument(
+        "--no-augmentation",
+        dest="augmentation",
+        action="store_false",
+        help="if a label names a colour, the light or the sharpness",
+    )
     parser.add_argument("--module", default="resnet18:create_pretrained_module")
     parser.add_argument("--model", default="resnet18:create_backbone", help="the fleet's factory")
     arguments = parser.parse_args()

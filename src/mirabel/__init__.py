@@ -18,8 +18,10 @@ if TYPE_CHECKING:
     from mirabel.learning.model.spec import ModelSpec as ModelSpec
     from mirabel.learning.model.spec import TaskSpec as TaskSpec
     from mirabel.learning.runtime.torch_adapter import TorchBackbone as TorchBackbone
+    from mirabel.learning.training.augmentation import augment_images as augment_images
 
 _MODULES_BY_NAME = {
+    "augment_images": "training.augmentation",
     "Backbone": "model.backbone",
     "FactoredGradient": "model.backbone",
     "ForwardPass": "model.backbone",

@@ -19,6 +19,7 @@ from mirabel.learning.datasets.datasets import (
     read_dataset_for_model,
 )
 from mirabel.learning.datasets.label_tables import normalize_task_name
+from mirabel.learning.fitting.augmented_training import can_augment, continue_with_augmentation
 from mirabel.learning.fitting.certification import certify_model
 from mirabel.learning.fitting.checkpoints import (
     Checkpoint,
@@ -162,6 +163,11 @@ def create_weights(
             INITIAL_STEP_COUNT,
         )
         weights = train_initial_model(model, training, seed, step_count)
+        if inputs.validation and can_augment(model, inputs.validation):
+            weights, note = continue_with_augmentation(
+                model, weights, training, inputs.validation, seed, step_count
+            )
+            print_line(note)
     else:
         heads = dict(inputs.heads_by_task)
         if training is not None and len(heads) < model.task_count:

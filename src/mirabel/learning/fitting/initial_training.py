@@ -22,6 +22,11 @@ _ASSESSED_ROW_COUNT = 1000
 _LEARNING_RATES = (INITIAL_TRAINING.learning_rate, 0.0004)
 
 
+def limit_step_count(data: LabelledData, step_count_max: int) -> int:
+    label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
+    return min(100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size, step_count_max)
+
+
 def train_initial_model(
     model: Model, data: LabelledData, seed: int, step_count_max: int = INITIAL_STEP_COUNT
 ) -> Weights:
@@ -33,9 +38,7 @@ def train_initial_model(
         weights = model.initialize_weights(seed)
         heads = fit_missing_heads(model.prepare(weights), data, seed)
         return {**weights, **concatenate_heads(model.spec, heads)}
-    label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
-    step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
-    step_count = min(step_count, step_count_max)
+    step_count = limit_step_count(data, step_count_max)
     sample = data.sample_rows(_ASSESSED_ROW_COUNT, seed)
     candidates: list[tuple[float, Weights]] = []
     for rate in _LEARNING_RATES:
