@@ -49,7 +49,7 @@ def recover_update(
         example_counts, wrong_counts = labels.count_by_task(len(labels))
         record = replace(header.record, example_counts=example_counts, wrong_counts=wrong_counts)
         header = replace(header, record=record, end_position=labels.get_last_position(len(labels)))
-    if not any(header.record.example_counts):
+    if not (any(header.record.example_counts) or header.record.unlabelled_count):
         return None
     return encode_snapshot(model, policy, weights, Snapshot(header, parameters))
 

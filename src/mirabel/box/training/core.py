@@ -86,6 +86,11 @@ class TrainerCore:
         self._learner.add_examples(examples, time_s, positions)
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
+    def add_frames(self, frames: Array) -> None:
+        """Take the unlabelled frames of the job's `focus.drifted_cameras`, oldest first."""
+        if self._learner is not None and self.job is not None:
+            self._learner.add_frames(frames)
+
     def run_next_step(self, now_s: float) -> Progress:
         """Do at most one unit of work."""
         job, learner = self.job, self._learner

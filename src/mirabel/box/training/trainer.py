@@ -33,6 +33,8 @@ from mirabel.learning.variants.variant_learner import VariantLearner
 # without a real-time clock. It gets an age that is beyond `training.window_s`.
 CLOCK_STEP_MIN_S = 10.0
 UNKNOWN_AGE_S = 600.0
+# While its inputs alarm, an idle trainer reads new frames this often, and otherwise at a job.
+FRAME_POLL_INTERVAL_S = 0.2
 
 
 class Trainer:
@@ -78,7 +80,10 @@ class Trainer:
 
     def run_next_step(self, now_s: float) -> float:
         """Return when to call this again."""
-        cpu_start_s = time.process_time()
+        cpu_start_s, job = time.process_time(), self._core.job
+        cameras = job.focus.drifted_cameras if job and job.stop_time_s is not None else ()
+        if cameras:
+            self._core.add_frames(self._shared_state.cameras.take_frames(cameras))
         wake_time_s, message, has_run_step, has_new_snapshot = self._core.run_next_step(now_s)
         if has_new_snapshot and (snapshot := self._core.get_snapshot()):
             self._channel.write_snapshot(snapshot)
@@ -91,6 +96,8 @@ class Trainer:
             self._channel.send_message(message)
             del message
             self._release_memory()
+        if job and cameras and job.focus.is_alarmed:
+            return min(wake_time_s, now_s + FRAME_POLL_INTERVAL_S)
         return wake_time_s
 
     def _map_model_file(self, file: ModelFile) -> tuple[Model, Weights]:

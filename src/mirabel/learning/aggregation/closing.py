@@ -22,6 +22,7 @@ from mirabel.learning.aggregation.weighting import (
 )
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
+    PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
     GateReference,
     Variant,
@@ -41,6 +42,7 @@ from mirabel.learning.variants.lifecycle import (
     RejectedVersions,
     RoundUpdates,
     Route,
+    Routing,
     advance_variants,
     route_updates,
 )
@@ -136,7 +138,9 @@ class RoundCloser:
         stepless = frozenset(key for key, item in summaries.items() if not item.record.step_count)
         plan = RoundPlan({}, {}, {}, has_variants, stepless)
         contributor_ids = {
-            key for key, item in summaries.items() if item.norm and self.compute_score(item.record)
+            key
+            for key, item in summaries.items()
+            if (item.norm or item.statistics_norm) and self.compute_score(item.record)
         }
         updates = RoundUpdates(
             summaries,
@@ -147,6 +151,11 @@ class RoundCloser:
             base.rejected_versions,
         )
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
+        while exposed_ids := _list_exposed_boxes(routing, updates):
+            plan.rejected.update(dict.fromkeys(exposed_ids, "too_few_contributors"))
+            kept = {key: item for key, item in updates.summaries.items() if key not in exposed_ids}
+            updates = updates._replace(summaries=kept)
+            routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
         used_numbers = {item.record.variant for item in summaries.values()}
         used_numbers |= {number for number, count in base.serving_counts.items() if count}
@@ -276,6 +285,21 @@ class RoundCloser:
             limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
             verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
         return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict
+
+
+def _list_exposed_boxes(routing: Routing, updates: RoundUpdates) -> set[str]:
+    """Return the boxes that are too few in one part of a public step, while others make it public.
+
+    Alignment changes only the statistics, and a step on a few labels only the other parameters.
+    """
+    for route in () if updates.shares_small_steps else routing.routes.values():
+        if route.entry is None or route.entry.private_box_ids is None:
+            own = {k: updates.summaries[k] for k in route.box_ids if k in updates.contributor_ids}
+            for name in ("norm", "statistics_norm"):
+                box_ids = {key for key, summary in own.items() if getattr(summary, name)}
+                if 0 < len(box_ids) < min(PUBLIC_CONTRIBUTOR_COUNT_MIN, len(own)):
+                    return box_ids
+    return set()
 
 
 def _advance_table(

@@ -61,7 +61,7 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
         # A box with few steps has a short update, which would dilute those of the faster boxes
         # that share its drift. In the stable model, this would favour quiet boxes over busy ones.
         scores *= min(record.step_count * policy.training.batch_size / max(counts.sum(), 1), 1)
-    return float(scores.sum())
+    return float(scores.sum()) + record.unlabelled_count
 
 
 def compute_model_norm(model: Model, weights: Weights) -> float:
@@ -78,6 +78,8 @@ def weight_updates(
     """`model_norm` is `compute_model_norm` of the weights that the updates were trained from."""
     records = _fill_label_fractions([summary.record for summary in summaries])
     scores = np.array([compute_score(policy, record) for record in records])
+    is_overruled = _find_overruled_updates(summaries, scores)
+    scores[is_overruled] = 0
     score_factors = _compute_clip_factors(scores, _get_score_max(scores))
     weights = _normalize_sum(scores * score_factors)
     norms = np.array([summary.norm for summary in summaries])
@@ -86,7 +88,8 @@ def weight_updates(
     others = np.array([summary.statistics_norm for summary in summaries])
     others_max = _get_norm_max(others, weights, math.inf)
     norm_factors = np.minimum(norm_factors, _compute_clip_factors(others, others_max))
-    lengths = weights * norm_factors * norms
+    # An update that learned from no label changes only the statistics.
+    lengths = weights * norm_factors * (norms if np.any(norms * weights) else others)
     score_factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
     weights = _normalize_sum(scores * score_factors)
     coefficients = weights * norm_factors
@@ -95,6 +98,8 @@ def weight_updates(
         for index in np.flatnonzero(factors < _NOTED_FACTOR_MAX):
             if records[index].step_count:
                 notes[index] = note
+    for index in np.flatnonzero(is_overruled):
+        notes[index] = "overruled_by_labels"
     shares = _normalize_sum(coefficients * norms)
     effective_count = 1 / float(shares @ shares) if shares.any() else 1.0
     # The heads have a small part of an honest update's norm, and set the answers directly.
@@ -121,6 +126,17 @@ def _fill_label_fractions(records: list[TrainingRecord]) -> list[TrainingRecord]
         item if len(item.label_fractions) == len(median) else replace(item, label_fractions=median)
         for item in records
     ]
+
+
+def _find_overruled_updates(summaries: Sequence[UpdateSummary], scores: Array) -> Array:
+    """Mark the aligned updates, if enough others have trained their statistics on labels.
+
+    The scales of those others suit only their own statistics, and not an average with aligned ones.
+    """
+    is_aligned = np.array([item.record.unlabelled_count > 0 for item in summaries], bool)
+    is_labelled = np.array([item.norm > 0 and item.statistics_norm > 0 for item in summaries], bool)
+    labelled_count = np.count_nonzero(is_labelled & ~is_aligned & (scores > 0))
+    return is_aligned & (labelled_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN)
 
 
 def _find_outlier(claims: Array) -> int | None:

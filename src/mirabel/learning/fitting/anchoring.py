@@ -1,5 +1,6 @@
 """Decide what the rounds of a new or published model train, and anchor it for that."""
 
+import functools
 import itertools
 from pathlib import Path
 from typing import NamedTuple
@@ -8,17 +9,20 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets.datasets import read_dataset_for_model
-from mirabel.learning.model import low_rank, scales
-from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model import class_moments, low_rank, scales
+from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import create_slices
 from mirabel.learning.model.model import Model, load_model
 from mirabel.learning.model.spec import NO_LABEL, ModelSpec
 from mirabel.learning.policy.settings import TrainingSettings
+from mirabel.learning.training.scale_gradients import create_scaled_network
 
 # A smaller model recovers better by training whole, and its updates are small anyway.
 SCALES_PARAMETER_COUNT_MIN = 1_000_000
 ANCHOR_ROW_COUNT_MIN = 32
+_MOMENT_ROW_COUNT_MIN, _MOMENT_ROW_COUNT_MAX, _MOMENT_BATCH_SIZE = 64, 1024, 32
+_MOMENT_ROWS_PER_CATEGORY_MIN = 4
 
 
 class AnchoredModel(NamedTuple):
@@ -56,6 +60,13 @@ def anchor_model(
             f"Boxes train scales, shifts{parts}: {anchored.parameter_count:,} values "
             f"for {model.parameter_count:,} parameters"
         )
+        try:
+            weights = {
+                **weights,
+                CLASS_MOMENTS: _measure_class_moments(anchored, weights, gate_data),
+            }
+        except InputError as error:
+            note += f". They learn a drift only from labels, since {error}"
     return AnchoredModel(anchored, weights, note)
 
 
@@ -90,16 +101,59 @@ def _measure_anchors(
     if kernel_names:
         anchors = {**anchors, **low_rank.create_tensors([weights[name] for name in kernel_names])}
     anchoring = scales.Anchoring(layers, trains_base, kernel_names)
-    labels = np.full((model.task_count, scales.ANCHOR_ROW_COUNT), NO_LABEL, np.int64)
-    for task_labels, sample_labels in zip(labels, sample.labels, strict=False):
-        task_labels[: len(sample)] = sample_labels
     return model.replace_anchoring(anchoring), {
         **weights,
         **anchors,
         **{name: np.zeros(anchoring.channel_count, np.float32) for name in scales.PARAMETER_NAMES},
-        scales.ANCHOR_LABELS: labels,
+        scales.ANCHOR_LABELS: _stack_labels(model, sample, scales.ANCHOR_ROW_COUNT),
         scales.ANCHOR_VARIATION: np.array([scales.measure_variation(sample.inputs)], np.float32),
     }
+
+
+def _measure_class_moments(model: Model, weights: Weights, gate_data: LabelledData | None) -> Array:
+    """`model` is newly anchored. Raise `InputError` if boxes could not align it."""
+    anchoring, tasks = model.anchoring, model.spec.tasks
+    if not (anchoring and gate_data):
+        raise TypeError(f"model {model.spec.factory!r} is not anchored")
+    if all(task.kind == "count" for task in tasks):
+        raise InputError("a count has no confidence that could check an alignment")
+    sample = gate_data.sample_rows(_MOMENT_ROW_COUNT_MAX, seed=0)
+    categories = class_moments.encode_categories(tasks, _stack_labels(model, sample, len(sample)))
+    if (category_count := categories.shape[1]) > class_moments.CATEGORY_COUNT_MAX:
+        raise InputError(
+            f"the tasks have {category_count} categories, and the limit for learning without "
+            f"them is {class_moments.CATEGORY_COUNT_MAX}"
+        )
+    row_count_min = max(_MOMENT_ROWS_PER_CATEGORY_MIN * category_count, _MOMENT_ROW_COUNT_MIN)
+    if len(sample) < row_count_min:
+        raise InputError(
+            f"learning without them needs {row_count_min} rows of gate data, "
+            f"and there are {len(sample)}"
+        )
+    layers = anchoring.layers[: class_moments.count_aligned_layers(len(anchoring.layers))]
+    channel_count = sum(layer.channel_count for layer in layers)
+    moments = np.zeros((len(sample), 2, channel_count), np.float32)
+    network, zeros = create_scaled_network(model, weights), weights[scales.GAIN]
+
+    def record_layer(rows: slice, part: slice, values: FloatArray) -> tuple[FloatArray, FloatArray]:
+        moments[rows, :, part] = values
+        return zeros[part], zeros[part]
+
+    for start in range(0, len(sample), _MOMENT_BATCH_SIZE):
+        rows = slice(start, start + _MOMENT_BATCH_SIZE)
+        hook = scales.LayerHook(channel_count, functools.partial(record_layer, rows))
+        network.run_frozen(sample.inputs[rows], zeros, zeros, hook)
+    if not (moments[0].any() and np.isfinite(moments).all()):
+        raise InputError("its first layers have no batch norm on positions")
+    return class_moments.fit_class_moments(categories, moments)
+
+
+def _stack_labels(model: Model, data: LabelledData, row_count: int) -> Array:
+    """Return `[tasks, row_count]`, with `NO_LABEL` past the rows and tasks of `data`."""
+    labels = np.full((model.task_count, row_count), NO_LABEL, np.int64)
+    for task_labels, data_labels in zip(labels, data.labels, strict=False):
+        task_labels[: len(data)] = data_labels
+    return labels
 
 
 def _drop_unmeasured_layers(

@@ -17,6 +17,8 @@ Weights = Mapping[str, Array]
 INT8_RANGES = "int8.ranges"
 # Holds `Certification.content`, so that no node needs to repeat that work. It passes on likewise.
 CERTIFICATE = "backbone.certificate"
+# The bytes of `class_moments.fit_class_moments`. Without them, a model learns only from labels.
+CLASS_MOMENTS = "anchors.class_moments"
 
 
 class FactoredGradient(NamedTuple):

@@ -20,7 +20,7 @@ import safetensors.numpy
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
-from mirabel.learning.model.backbone import CERTIFICATE, INT8_RANGES, Array, Weights
+from mirabel.learning.model.backbone import CERTIFICATE, CLASS_MOMENTS, INT8_RANGES, Array, Weights
 from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import FourthChannel, ModelSpec, Tasks, TaskSpec
 
@@ -37,9 +37,10 @@ UNTRAINED_CLASSES_KEY = "mirabel.untrained_classes"
 BASE_DIGEST = "base.digest"
 
 # Release 0.4.0 refuses a file with an unknown tensor, and drops other metadata when it applies a
-# delta. So a file has `CERTIFICATE` as the first member of the JSON object in `INT8_RANGES`, where
-# that release ignores it. Without ranges, the object has a version that it serves in float32.
-_CERTIFICATE_PATTERN = re.compile(rb'\{"certificate":"([A-Za-z0-9+/]*={0,2})",')
+# delta. So a file has these tensors as the first members of the JSON object in `INT8_RANGES`, where
+# that release ignores them. Without ranges, the object has a version that it serves in float32.
+_EMBEDDED_NAMES = {b"certificate": CERTIFICATE, b"class_moments": CLASS_MOMENTS}
+_MEMBER_PATTERN = re.compile(rb'\{"(%s)":"([A-Za-z0-9+/]*={0,2})",' % b"|".join(_EMBEDDED_NAMES))
 _NO_RANGES = b'{"format_version":0}'
 
 _LENGTH_BYTES = 8
@@ -139,10 +140,10 @@ def encode_model(
 
 def encode_tensors(weights: Weights, metadata: dict[str, str] | None = None) -> bytes:
     tensors = {name: np.asarray(tensor, order="C") for name, tensor in weights.items()}
-    if (certificate := tensors.pop(CERTIFICATE, None)) is not None:
+    for key, name in reversed(_EMBEDDED_NAMES.items()):
         ranges = tensors[INT8_RANGES].tobytes() if INT8_RANGES in tensors else _NO_RANGES
-        if ranges.startswith(b"{"):
-            member = b'{"certificate":"%s",' % base64.b64encode(certificate.tobytes())
+        if (tensor := tensors.pop(name, None)) is not None and ranges.startswith(b"{"):
+            member = b'{"%s":"%s",' % (key, base64.b64encode(tensor.tobytes()))
             tensors[INT8_RANGES] = np.frombuffer(member + ranges[1:], np.uint8)
     return safetensors.numpy.save(tensors, metadata=metadata)
 
@@ -206,7 +207,7 @@ def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
     if offset != len(buffer):
         raise InvalidModelError(f"the file has {len(buffer) - offset} bytes after its last tensor")
     if INT8_RANGES in tensors:
-        tensors |= _split_certificate(tensors.pop(INT8_RANGES))
+        tensors |= _split_embedded_tensors(tensors.pop(INT8_RANGES))
     return tensors
 
 
@@ -223,16 +224,21 @@ def find_tensor_mismatch(weights: Weights, expected: Mapping[str, TensorType]) -
     for name, tensor_type in expected.items():
         if actual.get(name) != tensor_type:
             return f"tensor {name!r} is {actual.get(name, 'missing')}, expected {tensor_type}"
-    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES, CERTIFICATE, BASE_DIGEST}:
+    optional_names = {INT8_RANGES, BASE_DIGEST, *_EMBEDDED_NAMES.values()}
+    if unknown_names := actual.keys() - expected.keys() - optional_names:
         return f"the model has no tensor {min(unknown_names)[:80]!r}"
     return None
 
 
-def _split_certificate(tensor: Array) -> dict[str, Array]:
-    match = _CERTIFICATE_PATTERN.match(content := tensor.tobytes())
-    if match is None or len(match[1]) % 4:
+def _split_embedded_tensors(tensor: Array) -> dict[str, Array]:
+    content, parts = tensor.tobytes(), {}
+    for _ in _EMBEDDED_NAMES:
+        if (match := _MEMBER_PATTERN.match(content)) and len(match[2]) % 4 == 0:
+            parts[_EMBEDDED_NAMES[match[1]]] = base64.b64decode(match[2])
+            content = b"{" + content[match.end() :]
+    if not parts:
         return {INT8_RANGES: tensor}
-    parts = {CERTIFICATE: base64.b64decode(match[1]), INT8_RANGES: b"{" + content[match.end() :]}
+    parts[INT8_RANGES] = content
     return {
         name: np.frombuffer(part, np.uint8) for name, part in parts.items() if part != _NO_RANGES
     }

@@ -18,7 +18,7 @@ import numpy as np
 
 from mirabel.common.structs import PositiveInt
 from mirabel.learning.model import low_rank
-from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
 
 # Each of these has one element per channel, with the layers in order.
 GAIN = "scales.gain"
@@ -39,6 +39,10 @@ CHANNEL_TENSOR_NAMES = (*PARAMETER_NAMES, ANCHOR_MEAN, ANCHOR_DEVIATION)
 DEVIATION_RATIO_MAX = 16.0
 STATISTIC_LIMITS = {RUNNING_MEAN: 16.0, RUNNING_LOG_DEVIATION: math.log(DEVIATION_RATIO_MAX)}
 
+_UNFOLDED_NAMES = (
+    *(ANCHOR_LABELS, ANCHOR_VARIATION, CLASS_MOMENTS),
+    *(low_rank.COEFFICIENTS, low_rank.DIRECTIONS),
+)
 _RUN_LENGTH = 32
 _LAYER_COUNT_MAX = 4096
 
@@ -72,9 +76,28 @@ class ScaledPass(NamedTuple):
     backward: Callable[[FloatArray], tuple[FloatArray, FloatArray, dict[str, FloatArray]]]
 
 
+class LayerHook(NamedTuple):
+    """Called in order for each batch norm on positions among the first `channel_count` channels.
+
+    It gets the layer's channels, and `[rows, 2, channels]`: each row's mean and mean square, in
+    anchor units. It returns the layer's gain and shift. A pass may call it again from the start.
+    """
+
+    channel_count: int
+    function: Callable[[slice, FloatArray], tuple[FloatArray, FloatArray]]
+
+
 class ScaledNetwork(Protocol):
     def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
         """Run a training pass, with the batch's statistics in place of the running ones."""
+
+    def run_frozen(
+        self, inputs: Array, gain: FloatArray, shift: FloatArray, hook: LayerHook | None = None
+    ) -> ScaledPass:
+        """Run a pass with statistics of zero; see `merge_statistics`.
+
+        With `hook`, its `backward` must not be called.
+        """
 
 
 @runtime_checkable
@@ -99,13 +122,17 @@ def measure_variation(inputs: Array) -> float:
     return math.sqrt(sums.var(axis=0).mean()) / _RUN_LENGTH
 
 
+def merge_statistics(
+    gain: FloatArray, shift: FloatArray, mean: FloatArray, log_deviation: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the gain and shift that compute the same with running statistics of zero."""
+    factors = (1 + gain) * np.exp(-log_deviation)
+    return factors - 1, shift - factors * mean
+
+
 def fold_scales(anchoring: Anchoring, weights: Weights) -> dict[str, Array]:
     """Return ordinary weights. The tensors of other layers are the same objects as in `weights`."""
-    folded = {
-        name: tensor
-        for name, tensor in weights.items()
-        if name not in (ANCHOR_LABELS, ANCHOR_VARIATION, low_rank.COEFFICIENTS, low_rank.DIRECTIONS)
-    }
+    folded = {name: tensor for name, tensor in weights.items() if name not in _UNFOLDED_NAMES}
     gain, shift, mean, log_deviation, anchor_mean, anchor_deviation = (
         folded.pop(name).astype(np.float64) for name in CHANNEL_TENSOR_NAMES
     )

@@ -19,11 +19,13 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.overrides import TorchFunctionMode
 
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.heads import create_slices
 from mirabel.learning.model.low_rank import COEFFICIENTS, LowRankKernels
 from mirabel.learning.model.scales import (
     ANCHOR_DEVIATION,
     ANCHOR_MEAN,
     Anchoring,
+    LayerHook,
     ScaledLayer,
     ScaledPass,
 )
@@ -185,6 +187,7 @@ class TorchScaledNetwork:
         self._weights = weights
         self._anchoring = anchoring
         self._sizes = [layer.channel_count for layer in anchoring.layers]
+        self._channels = create_slices(tuple(self._sizes))
         self._anchor_mean = torch.tensor(weights[ANCHOR_MEAN])
         self._anchor_deviation = torch.tensor(weights[ANCHOR_DEVIATION])
         self._low_rank = LowRankKernels(anchoring.kernel_names, weights)
@@ -194,23 +197,46 @@ class TorchScaledNetwork:
         self._normalizations: dict[int, tuple[Any, Any, float]] = {}  # by layer
 
     def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
+        return self._run_checked(inputs, gain, shift, False, None)
+
+    def run_frozen(
+        self, inputs: Array, gain: FloatArray, shift: FloatArray, hook: LayerHook | None = None
+    ) -> ScaledPass:
+        with torch.set_grad_enabled(hook is None):
+            return self._run_checked(inputs, gain, shift, True, hook)
+
+    def _run_checked(
+        self,
+        inputs: Array,
+        gain: FloatArray,
+        shift: FloatArray,
+        is_frozen: bool,
+        hook: LayerHook | None,
+    ) -> ScaledPass:
         if self._is_optimized:
             # Such as from `view` of a channels-last tensor, or the module's check of a dtype.
             with contextlib.suppress(Exception):
-                if not self._is_backward_checked:
-                    trial = self._run_forward(inputs[:2], gain, shift)
+                if not self._is_backward_checked and hook is None:
+                    trial = self._run_forward(inputs[:2], gain, shift, is_frozen, None)
                     trial.backward(np.ones_like(trial.features))
                     self._is_backward_checked = True
-                result = self._run_forward(inputs, gain, shift)
+                result = self._run_forward(inputs, gain, shift, is_frozen, hook)
                 if _are_finite(result.features, result.mean, result.log_deviation):
                     return result
             self._disable_optimizations()
-        return self._run_forward(inputs, gain, shift)
+        return self._run_forward(inputs, gain, shift, is_frozen, hook)
 
     def _disable_optimizations(self) -> None:
         self._is_optimized, self._kernels = False, {}
 
-    def _run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
+    def _run_forward(
+        self,
+        inputs: Array,
+        gain: FloatArray,
+        shift: FloatArray,
+        is_frozen: bool,
+        hook: LayerHook | None,
+    ) -> ScaledPass:
         is_batched = self._source.is_batched(self._weights, len(inputs))
         kernels = self._low_rank.compute_kernels(self._weights)
         # A module may cache what it derives from its weights, so each pass needs a fresh one.
@@ -245,13 +271,14 @@ class TorchScaledNetwork:
                 has_batch = is_batched or len(inputs) == 1 or is_under_vmap(output)
                 if self._is_optimized and not has_batch:
                     raise RuntimeError("the optimisations may be why `vmap` failed")
-                value_count_min = len(inputs) + 1 if has_batch else math.inf
+                value_count_min = len(inputs) + 1 if has_batch and not is_frozen else math.inf
+                columns = [part[index] for part in parts]
+                if hook and is_batch_norm and self._channels[index].stop <= hook.channel_count:
+                    values = get_batch(output)
+                    if len(values) == len(inputs) and values.shape[2:].numel() > 1:
+                        columns[:2] = self._call_hook(hook, index, call, values)
                 scale_layer = functools.partial(
-                    self._scale_layer,
-                    index,
-                    call,
-                    value_count_min,
-                    *(part[index] for part in parts),
+                    self._scale_layer, index, call, value_count_min, *columns
                 )
                 return apply_to_batch(scale_layer, output)
 
@@ -267,6 +294,22 @@ class TorchScaledNetwork:
             (deviation / anchor_deviation).log().numpy(),
             functools.partial(self._run_backward, features, leaves, parameters),
         )
+
+    def _call_hook(self, hook: LayerHook, index: int, call: _Call, values: Any) -> tuple[Any, Any]:
+        """Return the scale and offset of a batch norm whose input is `values`."""
+        channels, axes = self._channels[index], [*range(2, values.ndim)]
+        anchor_mean, anchor_deviation = (
+            self._anchor_mean[channels],
+            self._anchor_deviation[channels],
+        )
+        slope, intercept, _ = _describe_normalization(call)
+        values = values.float()
+        mean = values.mean(axes, keepdim=True)
+        variance = (values - mean).square_().mean(axes) * (slope / anchor_deviation) ** 2
+        mean = (slope * mean.flatten(1) + intercept - anchor_mean) / anchor_deviation
+        moments = torch.stack([mean, variance + mean**2], dim=1).numpy()
+        gain, shift = map(torch.tensor, hook.function(channels, moments))
+        return anchor_deviation * (1 + gain), anchor_mean + anchor_deviation * shift
 
     def _run_backward(
         self, features: Any, leaves: Sequence[Any], tensors: Mapping[str, Any], gradient: FloatArray
@@ -329,6 +372,8 @@ class TorchScaledNetwork:
             factor = scale / deviation.clone()  # other layers write to its storage
             bias = offset + factor * (intercept - mean)
             values = torch.addcmul(bias.view(shape), values, (factor * slope).view(shape))
+            if math.isinf(value_count_min) and values.ndim > 2:  # the next layer is faster
+                values = values.to(output.dtype)
             return values.reshape(output.shape)
         batch_mean, variance = torch.zeros_like(mean), torch.zeros_like(mean)
         values = functional.batch_norm(

@@ -54,7 +54,7 @@ def _add_veil(image: FloatArray, strength: float, generator: Generator) -> Float
     """Blend with one colour, evenly or in patches. A negative opacity raises the contrast."""
     colour = (generator.random() + generator.normal(0, 0.1, (len(image), 1, 1))).astype(np.float32)
     opacity = 1.1 * strength - 0.4 + 0.2 * generator.random() * _draw_field(image, 1, generator)
-    veiled: FloatArray = image + opacity.clip(None, 0.8) * (colour - image)
+    veiled: FloatArray = image + np.minimum(opacity, 0.8, dtype=np.float32) * (colour - image)
     return veiled
 
 
@@ -101,9 +101,8 @@ def _draw_field(
     _, height, width = image.shape
     shape = np.ceil((height, width) * frequency_min ** generator.random(2)).astype(int)
     cells = generator.standard_normal((channel_count, *shape), np.float32)
-    return np.stack(
-        [Image.fromarray(item).resize((width, height), Image.Resampling.BILINEAR) for item in cells]
-    )
+    size, resampling = (width, height), Image.Resampling.BILINEAR
+    return np.array([Image.fromarray(item).resize(size, resampling) for item in cells], np.float32)
 
 
 _TRANSFORMS: tuple[Callable[[FloatArray, float, Generator], FloatArray], ...] = (

@@ -1,7 +1,7 @@
 """Local training on one box. The caller owns the clock and charges each step's units."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
+from mirabel.learning.training.alignment import Aligner, Estimate
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
 from mirabel.learning.training.optimizer import create_optimizer
@@ -30,12 +31,21 @@ _PRIORITY_MIN = 1e-6
 _DRIFT_PRIORITY = 3.0
 # More new examples than this share the extra epochs, so that a round's steps last until its end.
 _DRIFT_EXAMPLE_COUNT = 40
+# In a drift of the inputs, fewer labelled frames give worse statistics than alignment does.
+_STATISTICS_FRAME_COUNT_MIN = 64
+# Of the optimiser's step, for a full batch with frozen statistics. A smaller batch gets its share.
+_FROZEN_STEP_FRACTION = 0.1
+_PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
+
+# "frozen" trains on labels and leaves the running statistics. "alignment" has no labels.
+StepKind = Literal["labels", "frozen", "alignment"]
 
 
 @dataclass(frozen=True, slots=True)
 class Step:
     units: float
     batch: Batch
+    kind: StepKind = "labels"
 
 
 class Progress(NamedTuple):
@@ -56,13 +66,16 @@ class _Round:
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
     lacks_compute: bool = False  # so it has an update even with no step
+    estimate: Estimate | None = None  # of the alignment that the weights hold
+    has_batch_statistics: bool = False  # steps on labels have set the running statistics
 
     def restart_steps(self, shifts: Weights) -> None:
         """As `Trajectory.restart`. The examples still count, once another step has run."""
         self.trajectory.restart(shifts)
         self.task_weight_sums[:] = 0
         self.spent_credit = 0.0
-        self.lacks_compute = False
+        self.lacks_compute = self.has_batch_statistics = False
+        self.estimate = None
 
 
 class LocalLearner:
@@ -88,6 +101,10 @@ class LocalLearner:
         self._unused_labels = UnusedLabels(model.task_count)
         self._last_position = 0
         self._has_drift_epochs = False
+        self._aligner = Aligner(model) if model.trains_scales and self._settings.enabled else None
+        self._is_stable = True  # whether the base is the stable model
+        self._drifted_cameras = frozenset[tuple[int, float]]()
+        self._is_alarmed = False
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
         if self._settings.enabled:
             # A PyTorch backbone counts its operations once, which takes about 2 s. In the first
@@ -114,13 +131,30 @@ class LocalLearner:
         self._update_drifted_tasks(now_s)
         self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
 
+    def add_frames(self, frames: Array) -> None:
+        """Take unlabelled frames of the cameras that `set_input_drift` named, oldest first."""
+        if self._aligner is not None and self._drifted_cameras:
+            self._aligner.add_frames(frames)
+
+    def set_input_drift(self, cameras: tuple[tuple[int, float], ...], is_alarmed: bool) -> None:
+        """`cameras` have their onsets. `is_alarmed` means that the base does not fit them."""
+        if self._aligner is not None and not self._drifted_cameras.issubset(cameras):
+            self._aligner.discard_frames()
+            if (state := self._round) and state.estimate:
+                self._restart_steps(state)
+        self._drifted_cameras, self._is_alarmed = frozenset(cameras), is_alarmed
+
     def count_untrained_examples(self) -> None:
         """Add the examples that wait for compute to the weight of this round's update."""
         if self._round is not None:
             self._round.lacks_compute, self._round.end_position = True, self._last_position
 
     def start_round(
-        self, base_weights: Weights, base_version: int, used_position: int | None = None
+        self,
+        base_weights: Weights,
+        base_version: int,
+        used_position: int | None = None,
+        is_stable: bool = True,
     ) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns.
 
@@ -137,6 +171,9 @@ class LocalLearner:
         extrapolation = 0.0 if model.anchoring else self._settings.extrapolation
         trajectory = Trajectory(model, base_weights, extrapolation)
         self._round = _Round(base_version, trajectory, np.zeros(model.task_count))
+        self._is_stable = is_stable
+        if self._aligner is not None:
+            self._aligner.start_round(base_weights, is_stable)
         if labels:  # earlier steps on them are lost, and labels too few to earn a step get one
             credit = float(self._epoch_counts @ labels.count_by_task(len(labels))[0])
             self._sample_credit = max(self._sample_credit, credit, self._settings.batch_size)
@@ -146,9 +183,7 @@ class LocalLearner:
         has_discarded = self._store.discard_examples(task_index, before_s)
         if has_discarded and self._model.trains_scales and (state := self._round):
             # The running statistics describe the old conditions, and the learning rate has decayed.
-            self._optimizer.start_round()
-            state.restart_steps({})
-            state.scale_gradients = None
+            self._restart_steps(state)
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
         """Train on each task in proportion to its labels times its weight over the fleet's labels.
@@ -169,13 +204,16 @@ class LocalLearner:
     def plan_step(self, now_s: float) -> Step | None:
         """Return the next step, or `None` if there is nothing to train on until more arrives."""
         settings, costs = self._settings, self._costs
+        if self._round is not None and (step := self._plan_alignment(self._round, now_s)):
+            return step
         if self._round is None or self._sample_credit < settings.batch_size:
             return None
         slots = self._store.find_recent_slots(now_s)
         self._sample_credit = min(self._sample_credit, self._epoch_counts.max() * len(slots))
         if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
             return None
-        batch = self._draw_batch(self._round.trajectory.weights, slots, now_s)
+        weights, kind = self._round.trajectory.weights, self._choose_kind(self._round, slots)
+        batch = self._draw_batch(weights, slots, now_s, kind)
         if batch is None:
             return None
         units = self._recenter_model(self._round, slots)
@@ -183,15 +221,30 @@ class LocalLearner:
             self._model, costs, len(batch.inputs), self._uncharged_operations
         )
         self._uncharged_operations.total = 0.0
-        return Step(units, batch)
+        return Step(units, batch, kind)
 
     def run_step(self, step: Step) -> None:
         if self._round is None:
             raise RuntimeError("run_step was called before start_round")
+        if step.kind == "alignment" and self._aligner is not None:
+            with np.errstate(all="ignore"):
+                self._aligner.run_pass()
+            self._apply_estimate(self._round, self._aligner)
+            return
+        if step.kind == "labels" and self._aligner and not self._round.has_batch_statistics:
+            if self._round.estimate or self.step_count:  # those steps assumed other statistics
+                self._restart_steps(self._round)
+            self._round.has_batch_statistics = True
         trajectory, optimizer = self._round.trajectory, self._optimizer
         with np.errstate(all="ignore"):
-            gradients, error = self._compute_gradients(self._round, step.batch)
+            gradients, error = self._compute_gradients(self._round, step)
+            previous = trajectory.vector.copy() if step.kind == "frozen" else None
             optimizer.apply_step(trajectory.weights, gradients, error)
+        if previous is not None:
+            share = len(step.batch.inputs) / self._settings.scales.batch_size
+            trajectory.vector[:] = previous + _FROZEN_STEP_FRACTION * share * (
+                trajectory.vector - previous
+            )
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         credit = max(self._settings.batch_size, len(step.batch.labels))
         self._sample_credit -= credit
@@ -200,24 +253,31 @@ class LocalLearner:
         self._round.end_position = self._last_position
 
     def get_progress(self) -> Progress | None:
-        """Return `None` if no label counts."""
+        """Return `None` if no label and no unlabelled frame counts."""
         state, label_count = self._round, self._count_update_labels()
-        if state is None or label_count == 0:
+        if state is None or not (label_count or state.estimate):
             return None
         step_count = state.trajectory.step_count
         example_counts, wrong_counts = self._unused_labels.count_by_task(label_count)
         weights = state.task_weight_sums / step_count if step_count else self._task_weights
+        _, frame_count, pass_count = state.estimate or (None, 0, 0)
         record = TrainingRecord(
-            example_counts, wrong_counts, tuple(weights.tolist()), step_count, state.base_version
+            example_counts,
+            wrong_counts,
+            tuple(weights.tolist()),
+            step_count + pass_count,
+            state.base_version,
+            unlabelled_count=frame_count,
         )
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
         is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
-        parameters = state.trajectory.vector[: 0 if is_correct or step_count == 0 else None]
+        is_zero = (is_correct or step_count == 0) and state.estimate is None
+        parameters = state.trajectory.vector[: 0 if is_zero else None]
         return Progress(record, self._unused_labels.get_last_position(label_count), parameters)
 
     def build_update(self) -> bytes | None:
-        """Encode the progress so far, with no side effect. `None` if no label counts."""
+        """Encode the progress so far, with no side effect. `None` as in `get_progress`."""
         progress = self.get_progress()
         return None if progress is None else self.encode_progress(progress)
 
@@ -227,6 +287,47 @@ class LocalLearner:
         if len(progress.parameters) and self._round is not None:
             delta = self._round.trajectory.compute_delta(self._optimizer.finish_update)
         return encode_delta(self._model, self._policy, progress.record, delta)
+
+    def _restart_steps(self, state: _Round) -> None:
+        self._optimizer.start_round()
+        state.restart_steps({})
+        state.scale_gradients = None
+
+    def _plan_alignment(self, state: _Round, now_s: float) -> Step | None:
+        """Labels overrule alignment: many on this box, or any that the base has learned."""
+        aligner = self._aligner
+        if aligner is None or not self._drifted_cameras or state.has_batch_statistics:
+            return None
+        frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
+        has_new_drift = self._is_alarmed and frame_count == 0
+        if frame_count >= _STATISTICS_FRAME_COUNT_MIN or (
+            aligner.has_labelled_base and not has_new_drift
+        ):
+            return None
+        self._apply_estimate(state, aligner)  # of earlier rounds
+        if (frames := aligner.plan_pass()) is None:
+            return None
+        row_count = len(frames) // _PASS_COUNT_PER_STEP
+        units = compute_step_units(self._model, self._costs, row_count, OperationCounter())
+        return Step(units, Batch(frames, np.zeros(0, np.intp), np.zeros(0, np.int64)), "alignment")
+
+    def _apply_estimate(self, state: _Round, aligner: Aligner) -> None:
+        if aligner.estimate is state.estimate:
+            return
+        if aligner.estimate is None:
+            self._restart_steps(state)
+        else:
+            aligner.apply_estimate(aligner.estimate, state.trajectory.weights)
+            state.estimate = aligner.estimate
+
+    def _choose_kind(self, state: _Round, slots: Array) -> StepKind:
+        """Where alignment or a variant supplies the statistics, one label is enough for a step."""
+        if self._aligner is None or state.has_batch_statistics:
+            return "labels"
+        frame_count_min = 0 if self._is_stable else self._settings.scales.batch_size // 2
+        if self._drifted_cameras and (state.estimate or not self._is_stable):
+            frame_count_min = _STATISTICS_FRAME_COUNT_MIN
+        return "frozen" if self._store.count_frames(slots) < frame_count_min else "labels"
 
     def _count_update_labels(self) -> int:
         """Return how many of the oldest unused labels this round's update counts."""
@@ -259,7 +360,9 @@ class LocalLearner:
         counter.add_operations(element_count=3 * model.parameter_count)
         return compute_step_units(model, self._costs, PASS_ROW_COUNT, OperationCounter())
 
-    def _draw_batch(self, weights: Weights, slots: Array, now_s: float) -> Batch | None:
+    def _draw_batch(
+        self, weights: Weights, slots: Array, now_s: float, kind: StepKind
+    ) -> Batch | None:
         if self._model.anchoring is None:
             priorities = self._task_priorities * self._drift_priorities
             return self._store.draw_batch(slots, priorities, now_s)
@@ -270,18 +373,20 @@ class LocalLearner:
                 weights[scales.ANCHOR_LABELS],
             )
         batch = self._store.draw_frames(
-            slots, batch_size, self._task_priorities, anchor_labels, now_s
+            slots, batch_size, self._task_priorities, anchor_labels, now_s, kind == "labels"
         )
+        if kind == "frozen":
+            return batch
         # A covered lens or a frozen frame has nothing to learn, and no usable statistics.
         variation_min = weights[scales.ANCHOR_VARIATION][0] / scales.DEVIATION_RATIO_MAX
         return batch if batch and scales.measure_variation(batch.inputs) > variation_min else None
 
-    def _compute_gradients(self, state: _Round, batch: Batch) -> BatchGradient:
+    def _compute_gradients(self, state: _Round, step: Step) -> BatchGradient:
         if self._model.anchoring is None:
-            return compute_gradients(self._model, state.trajectory.weights, batch)
+            return compute_gradients(self._model, state.trajectory.weights, step.batch)
         if state.scale_gradients is None:
             state.scale_gradients = ScaleGradients(self._model, state.trajectory.weights)
-        return state.scale_gradients.compute_gradients(batch)
+        return state.scale_gradients.compute_gradients(step.batch, step.kind == "frozen")
 
     def _update_drifted_tasks(self, now_s: float) -> None:
         settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)

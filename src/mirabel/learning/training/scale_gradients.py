@@ -1,4 +1,4 @@
-"""The gradient of an anchored model's losses, with batch statistics."""
+"""The gradient of an anchored model's losses."""
 
 import numpy as np
 
@@ -8,23 +8,33 @@ from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.training.gradients import Batch, BatchGradient
 
 
+def create_scaled_network(model: Model, weights: Weights) -> scales.ScaledNetwork:
+    if model.anchoring is None or not isinstance(model.backbone, scales.ScalableBackbone):
+        raise TypeError(f"model {model.spec.factory!r} has no scaled layers")
+    return model.backbone.create_scaled_network(weights, model.anchoring)
+
+
 class ScaleGradients:
     """Serves one round, in which `weights` changes in place."""
 
     def __init__(self, model: Model, weights: Weights) -> None:
-        if model.anchoring is None or not isinstance(model.backbone, scales.ScalableBackbone):
-            raise TypeError(f"model {model.spec.factory!r} has no scaled layers")
         self._model = model
         self._weights = weights
-        self._network = model.backbone.create_scaled_network(weights, model.anchoring)
+        self._network = create_scaled_network(model, weights)
 
-    def compute_gradients(self, batch: Batch) -> BatchGradient:
-        """A running statistic's gradient is its excess over the batch's."""
+    def compute_gradients(self, batch: Batch, is_frozen: bool = False) -> BatchGradient:
+        """A running statistic's gradient is its excess over the batch's.
+
+        With `is_frozen`, the pass uses the running statistics, and they get no gradient.
+        """
         model, weights = self._model, self._weights
         _, task_indices, labels, rows, loss_weights = batch
-        forward = self._network.run_forward(
-            batch.inputs, weights[scales.GAIN], weights[scales.SHIFT]
-        )
+        gain, shift, mean, log_deviation = (weights[name] for name in scales.PARAMETER_NAMES)
+        if is_frozen:
+            merged = scales.merge_statistics(gain, shift, mean, log_deviation)
+            forward = self._network.run_frozen(batch.inputs, *merged)
+        else:
+            forward = self._network.run_forward(batch.inputs, gain, shift)
         features = forward.features if rows is None else forward.features[rows]
         probabilities = model.classify_features(weights, features, task_indices)
         errors = model.compute_interval_errors(probabilities, labels, task_indices)
@@ -36,14 +46,16 @@ class ScaleGradients:
             is_own_label = np.arange(len(batch.inputs))[:, None] == rows
             logit_gradients = is_own_label.astype(np.float32) @ logit_gradients
         gain, shift, others = forward.backward(logit_gradients @ weights[HEAD_WEIGHT].T)
+        if is_frozen:
+            gain = np.multiply(gain - mean * shift, np.exp(-log_deviation), dtype=np.float32)
         gradients: Gradients = {
             **others,
             scales.GAIN: gain,
             scales.SHIFT: shift,
-            scales.RUNNING_MEAN: weights[scales.RUNNING_MEAN] - forward.mean,
-            scales.RUNNING_LOG_DEVIATION: weights[scales.RUNNING_LOG_DEVIATION]
-            - forward.log_deviation,
             HEAD_WEIGHT: forward.features.T @ logit_gradients,
             HEAD_BIAS: logit_gradients.sum(axis=0),
         }
+        if not is_frozen:
+            gradients[scales.RUNNING_MEAN] = mean - forward.mean
+            gradients[scales.RUNNING_LOG_DEVIATION] = log_deviation - forward.log_deviation
         return BatchGradient(gradients, float(np.abs(errors).sum()) / 2)

@@ -159,6 +159,9 @@ class ExampleStore:
             self._counter.add_operations(0, 5 * inputs[:count].size, 15)
         return Batch(inputs, task_indices, self._labels[slots])
 
+    def count_frames(self, slots: Array) -> int:
+        return len(np.unique(self._frame_keys[slots]))
+
     def draw_frames(
         self,
         recent_slots: Array,
@@ -166,12 +169,13 @@ class ExampleStore:
         task_weights: Array,
         anchor_labels: Array | None,
         now_s: float,
+        needs_statistics: bool = True,
     ) -> Batch | None:
         """Return distinct frames with all of their labels, in the class mix of `anchor_labels`.
 
-        Return `None` if there are too few frames for batch statistics.
+        Return `None` if the batch `needs_statistics`, and there are too few frames for them.
         """
-        if len(np.unique(self._frame_keys[recent_slots])) < batch_size // 2:
+        if self.count_frames(recent_slots) < batch_size // 2:
             history_slots = self._find_history_slots(batch_size // 2, now_s)
             recent_slots = np.concatenate([recent_slots, history_slots])
         replay_slots = self._draw_replay_slots(batch_size, now_s)
@@ -183,7 +187,7 @@ class ExampleStore:
         labels[self._task_indices[slots], frames] = self._labels[slots]
         is_replayed = first_indices >= len(recent_slots)
         recent, replayed = np.flatnonzero(~is_replayed), np.flatnonzero(is_replayed)
-        if len(recent) < batch_size // 2:
+        if needs_statistics and len(recent) < batch_size // 2:
             return None
         weights = np.ones(len(recent))
         if anchor_labels is not None:

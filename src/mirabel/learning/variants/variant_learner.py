@@ -66,7 +66,7 @@ class VariantLearner:
     ) -> None:
         """Train the model that the box now serves. Call this again after a switch."""
         self._variant, self._used_position = variant, used_position or 0
-        self._learner.start_round(base_weights, version, used_position)
+        self._learner.start_round(base_weights, version, used_position, variant == STABLE)
         if self._adapter is not None:
             self._adapter.start_model(base_weights, version, variant)
 
@@ -83,6 +83,10 @@ class VariantLearner:
         positions = None if positions is None else positions[rows]
         self._learner.add_examples(examples.select_rows(rows), now_s, positions)
 
+    def add_frames(self, frames: Array) -> None:
+        """Take the unlabelled frames of the focus's `drifted_cameras`, oldest first."""
+        self._learner.add_frames(frames)
+
     def count_untrained_examples(self) -> None:
         """Keep the weight of a box that serving leaves no compute, or quiet boxes would take it."""
         if self._is_weighted_by_requests():
@@ -93,6 +97,7 @@ class VariantLearner:
         if not self._is_enabled:
             return
         self._focus = focus
+        self._learner.set_input_drift(focus.drifted_cameras, focus.is_alarmed)
         for task, onset_s in enumerate(focus.onsets_s[: self._model.task_count]):
             if task in self._list_excluded_tasks():
                 self._learner.discard_examples(task, math.inf)
@@ -133,7 +138,7 @@ class VariantLearner:
     def get_progress(self) -> Progress | None:
         """Return `LocalLearner.get_progress`, with the variant and its drift in the record."""
         progress, task_count = self._learner.get_progress(), self._model.task_count
-        if progress is None or not (self._learner.step_count or self._is_weighted_by_requests()):
+        if progress is None or not (progress.record.step_count or self._is_weighted_by_requests()):
             return None
         scores = self._focus.drift_scores
         record = replace(

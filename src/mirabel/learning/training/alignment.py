@@ -1,0 +1,173 @@
+"""Learning a drift without labels: move each channel's statistics toward those without a drift.
+
+A batch takes three forward passes. The first gives the stable model's answers. Each of the others
+corrects the layers in order, toward the moments of the class mix that the pass before it answered.
+Every batch starts from the stable model, so errors cannot accumulate. See journal/alignment.md.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.learning.model import scales
+from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
+from mirabel.learning.model.class_moments import count_aligned_layers, estimate_mix, predict_moments
+from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
+from mirabel.learning.model.model_files import BASE_DIGEST
+from mirabel.learning.training.distinct_frames import DistinctFrames
+from mirabel.learning.training.scale_gradients import create_scaled_network
+
+BATCH_SIZE = 32
+_STATISTIC_NAMES = (scales.RUNNING_MEAN, scales.RUNNING_LOG_DEVIATION)
+_PASS_COUNT = 3
+_ROUND_BATCH_COUNT_MAX = 6
+_WINDOW_BATCH_COUNT = 12  # an estimate is the mean of this many, so it follows a slow change
+# The share of each layer's difference from its target that is corrected. It compounds over the
+# layers, so a model with fewer than this count gets the share that compounds to the same.
+_STRENGTH, _STRENGTH_LAYER_COUNT = 0.25, 15
+_VARIANCE_MIN = scales.DEVIATION_RATIO_MAX**-2
+# An estimate counts once it raises the answers' confidence by this, plus one standard error.
+_CONFIDENCE_GAIN_MIN = 0.01
+
+
+class Estimate(NamedTuple):
+    changes: FloatArray  # `[2, channels]`: of the running means and log deviations
+    frame_count: int
+    pass_count: int
+
+
+class _Answers(NamedTuple):
+    labels: Array  # `[tasks, rows]`
+    confidences: FloatArray  # by row
+
+
+class Aligner:
+    """Serves a model that trains scales. Without the tensor `CLASS_MOMENTS`, it plans no pass."""
+
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        layer_count = count_aligned_layers(len(model.anchoring.layers) if model.anchoring else 0)
+        exponent = max(_STRENGTH_LAYER_COUNT / max(layer_count, 1), 1)
+        self._strength = 1 - (1 - _STRENGTH) ** exponent
+        self._stable: Weights = {}
+        self._base_digest = b""
+        self._network: scales.ScaledNetwork | None = None  # for `_stable`
+        self._round_batch_count = 0
+        self.has_labelled_base = False  # labels have moved the base away from the stable model
+        self.discard_frames()
+
+    def discard_frames(self) -> None:
+        """Start again, since the conditions have changed."""
+        self._frames = DistinctFrames(2 * BATCH_SIZE)
+        self._batch: Array | None = None
+        self._answers: list[_Answers] = []  # of that batch's passes so far
+        self._changes = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
+        self._confidence_gains = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
+        self._round_batch_count = 0
+        self.estimate: Estimate | None = None  # `None` unless it raises the confidence
+
+    def start_round(self, base: Weights, is_stable: bool) -> None:
+        """A box that has not held the stable model takes the published one, with these heads."""
+        model, digest = self._model, base[BASE_DIGEST].tobytes() if BASE_DIGEST in base else b""
+        if is_new := not self._stable or digest != self._base_digest:
+            self.discard_frames()
+        vector = model.flatten_parameters(base if is_stable or is_new else self._stable)
+        self._stable, self._base_digest = model.replace_parameters(base, vector), digest
+        if is_new and not is_stable:
+            for name in model.parameter_shapes.keys() - {HEAD_WEIGHT, HEAD_BIAS}:
+                self._stable[name][...] = 0
+        self.has_labelled_base = not all(
+            np.array_equal(base[name], self._stable[name])
+            for name in model.parameter_shapes.keys() - _STATISTIC_NAMES
+        )
+        self._network, self._round_batch_count = None, 0
+
+    def add_frames(self, frames: Array) -> None:
+        if CLASS_MOMENTS in self._stable and self._round_batch_count < _ROUND_BATCH_COUNT_MAX:
+            variation = float(self._stable[scales.ANCHOR_VARIATION][0])
+            contrast_min = variation / scales.DEVIATION_RATIO_MAX
+            self._frames.add_frames(frames[-2 * BATCH_SIZE :], contrast_min)
+
+    def apply_estimate(self, estimate: Estimate, weights: Weights) -> None:
+        """Set `weights` to the aligned stable model, but keep this round's steps on labels."""
+        for name in self._model.parameter_shapes if self.has_labelled_base else ():
+            weights[name][...] = self._stable[name]
+        for name, change in zip(_STATISTIC_NAMES, estimate.changes, strict=True):
+            limit = scales.STATISTIC_LIMITS[name]
+            weights[name][...] = (self._stable[name] + change).clip(-limit, limit)
+
+    def plan_pass(self) -> Array | None:
+        """Return the frames of the next pass, if there is one."""
+        frames = self._frames.frames
+        has_batch = len(frames) >= BATCH_SIZE and self._round_batch_count < _ROUND_BATCH_COUNT_MAX
+        if self._batch is None and has_batch:
+            self._batch = np.stack([frames.pop() for _ in range(BATCH_SIZE)])
+        return self._batch
+
+    def run_pass(self) -> None:
+        """Do nothing if the frames of `plan_pass` have been discarded."""
+        if self._batch is None:
+            return
+        stable = self._stable
+        self._network = self._network or create_scaled_network(self._model, stable)
+        statistics = np.stack([stable[name] for name in _STATISTIC_NAMES])
+        changes = np.zeros_like(statistics)
+        gain, shift = stable[scales.GAIN], stable[scales.SHIFT]
+        targets = np.zeros((2, 0), np.float32)
+        if self._answers:
+            tasks, gate_labels = self._model.spec.tasks, stable[scales.ANCHOR_LABELS]
+            mix = estimate_mix(tasks, self._answers[-1].labels, gate_labels)
+            targets = predict_moments(stable[CLASS_MOMENTS], mix)
+
+        def align_layer(part: slice, moments: FloatArray) -> tuple[FloatArray, FloatArray]:
+            own, moments = statistics[:, part], moments.mean(axis=0)
+            changes[:, part] = _compute_changes(own, moments, targets[:, part], self._strength)
+            return scales.merge_statistics(gain[part], shift[part], *(own + changes[:, part]))
+
+        hook = scales.LayerHook(targets.shape[1], align_layer)
+        merged = scales.merge_statistics(gain, shift, *statistics)
+        features = self._network.run_frozen(self._batch, *merged, hook).features
+        self._answers.append(self._decide_answers(stable, features))
+        if len(self._answers) == _PASS_COUNT:
+            self._finish_batch(changes)
+
+    def _finish_batch(self, changes: FloatArray) -> None:
+        gains = self._answers[-1].confidences - self._answers[0].confidences
+        self._batch, self._answers = None, []
+        self._round_batch_count += 1
+        if not (np.isfinite(gains).all() and np.isfinite(changes).all()):
+            return
+        self._changes.append(changes)
+        self._confidence_gains.append(gains)
+        gains, self.estimate = np.concatenate(self._confidence_gains), None
+        if gains.mean() - gains.std() / math.sqrt(len(gains)) > _CONFIDENCE_GAIN_MIN:
+            pass_count = _PASS_COUNT * len(self._changes)
+            self.estimate = Estimate(np.mean(self._changes, axis=0), len(gains), pass_count)
+
+    def _decide_answers(self, weights: Weights, features: FloatArray) -> _Answers:
+        model, labels, confidences = self._model, [], []
+        for index, task in enumerate(model.spec.tasks):
+            task_indices = np.full(len(features), index)
+            probabilities = model.classify_features(weights, features, task_indices)
+            labels.append(model.decide_labels(probabilities, task_indices))
+            if task.kind == "classification":
+                confidences.append(probabilities.max(axis=1))
+            elif task.kind == "multi_label":
+                flags = probabilities[:, : task.class_count]
+                confidences.append(np.maximum(flags, 1 - flags).mean(axis=1))
+        return _Answers(np.stack(labels), np.mean(confidences, axis=0))
+
+
+def _compute_changes(
+    statistics: FloatArray, moments: FloatArray, targets: FloatArray, strength: float
+) -> Array:
+    """Each array is `[2, channels]`. The last two are means and mean squares."""
+    deviation = np.exp(statistics[1])
+    mean = (moments[0] - statistics[0]) / deviation
+    variance = np.maximum((moments[1] - moments[0] ** 2) / deviation**2, 1e-12)
+    ratio = np.maximum(targets[1] - targets[0] ** 2, _VARIANCE_MIN) / variance
+    factor = ratio.clip(_VARIANCE_MIN, 1 / _VARIANCE_MIN) ** (strength / 2)
+    aligned_mean = mean + strength * (targets[0] - mean)
+    return np.stack([deviation * (mean - aligned_mean / factor), -np.log(factor)])

@@ -1,0 +1,193 @@
+"""Learning a drift without labels, from a box's frames to the committed variant."""
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from mirabel.learning.aggregation.aggregation import sum_updates
+from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.exchange.updates import decode_update, inspect_update
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.model import scales
+from mirabel.learning.model.backbone import CLASS_MOMENTS, INT8_RANGES
+from mirabel.learning.model.base_weights import export_model, split_model
+from mirabel.learning.model.model_files import decode_tensors
+from mirabel.learning.training.gradients import Batch
+from mirabel.learning.training.scale_gradients import ScaleGradients, create_scaled_network
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.learning.variants.variant_learner import VariantLearner
+from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.detection import CERTAIN_SCORE
+from tests.support.alignment import anchor_version_1, create_frames, train_version_1
+from tests.support.scales import SCALES_POLICY, list_examples, measure_errors
+
+FOG = create_frames(400, 2, has_fog=True)
+ALARM = TrainingFocus((int(CERTAIN_SCORE),) * 2, (0.0, 0.0), drifted_cameras=((0, 0.0),))
+ON_VARIANT = ALARM._replace(drift_scores=(0, 0))
+
+
+class Fleet:
+    def __init__(self, box_count):
+        self.model, weights = anchor_version_1()
+        self.closer = RoundCloser(self.model, SCALES_POLICY, None)
+        self.base = BaseVersion(1, self.closer.create_table(weights), {STABLE: weights})
+        self.learners = [
+            VariantLearner(self.model, SCALES_POLICY, ComputeCosts(), seed)
+            for seed in range(box_count)
+        ]
+
+    def train_box(self, index, frames=None, label_count=0, focus=None):
+        """The box is on the newest variant, and by default sees fog."""
+        base, learner = self.base, self.learners[index]
+        variant, seed = max(base.weights), [base.version, index]
+        learner.start_round(base.weights[variant], base.version, variant)
+        learner.set_focus(focus or (ALARM if variant == STABLE else ON_VARIANT))
+        learner.add_frames(create_frames(64, seed, True).inputs if frames is None else frames)
+        if label_count:
+            learner.add_examples(list_examples(create_frames(label_count, [*seed, 1], True)), 1.0)
+        while step := learner.plan_step(1.0):
+            learner.run_step(step)
+        return learner.build_update()
+
+    def run_round(self, label_counts=None):
+        label_counts = label_counts or [0] * len(self.learners)
+        updates = {str(i): self.train_box(i, label_count=n) for i, n in enumerate(label_counts)}
+        summaries = {key: inspect_update(self.model, item) for key, item in updates.items() if item}
+        plan = self.closer.plan_round(self.base, summaries)
+        totals = {
+            number: sum_updates(self.model, [(updates[k], c) for k, c in item.coefficients.items()])
+            for number, item in plan.targets.items()
+        }
+        result = self.closer.finish_round(self.base, plan, totals)
+        new = {key: self.model.deserialize(item.model_bytes) for key, item in result.models.items()}
+        self.base = BaseVersion(self.base.version + 1, result.table, {**self.base.weights, **new})
+        return result
+
+    def measure_error(self, variant):
+        return measure_errors(self.model, self.base.weights[variant], FOG).mean()
+
+
+def test_three_boxes_without_labels_found_a_public_variant():
+    fleet = Fleet(3)
+    result = fleet.run_round()
+    assert result.models.keys() == {1} and len(result.counted) == 3
+    assert result.table.variants[0].private_box_ids is None
+    assert fleet.measure_error(1) < 0.03 < 0.08 < fleet.measure_error(STABLE)
+
+
+def test_two_boxes_without_labels_get_a_private_variant():
+    assert Fleet(2).run_round().table.variants[0].private_box_ids == {"0", "1"}
+
+
+def test_later_rounds_start_from_the_stable_model_and_do_not_accumulate():
+    fleet, means = Fleet(3), []
+    for _ in range(4):
+        assert len(fleet.run_round().counted) == 3
+        means.append(fleet.base.weights[1][scales.RUNNING_MEAN])
+    assert np.linalg.norm(means[-1] - means[0]) < 0.15 * np.linalg.norm(means[0])
+
+
+def test_box_that_boots_on_a_variant_aligns_as_its_founders_do():
+    fleet = Fleet(3)
+    fleet.run_round()
+    fleet.learners[0] = VariantLearner(fleet.model, SCALES_POLICY, ComputeCosts(), 0)
+    norm = inspect_update(fleet.model, fleet.train_box(0)).statistics_norm
+    assert 0 < norm < 0.3 * np.linalg.norm(fleet.base.weights[1][scales.RUNNING_MEAN])
+
+
+def create_unusable_frames(case):
+    generator = np.random.default_rng(0)
+    noise = generator.normal(0, 2, FOG.inputs[:64].shape)
+    return {
+        "crowd": create_frames(64, 3, is_crowd=True).inputs,
+        "no_drift": create_frames(64, 3).inputs,
+        "parked": (FOG.inputs[0] + noise).astype(np.uint8),
+        "covered": (noise + np.array([90, 20, 20])).astype(np.uint8),
+    }[case]
+
+
+@pytest.mark.parametrize("case", ["crowd", "no_drift", "parked", "covered"])
+def test_alarm_without_a_drift_to_learn_gives_no_update(case):
+    assert Fleet(1).train_box(0, create_unusable_frames(case)) is None
+
+
+def test_frames_are_not_learned_without_an_input_drift():
+    assert Fleet(1).train_box(0, focus=ALARM._replace(drifted_cameras=())) is None
+
+
+def test_new_onset_discards_the_alignment():
+    fleet = Fleet(1)
+    assert fleet.train_box(0) is not None
+    fleet.learners[0].set_focus(ALARM._replace(drifted_cameras=((0, 0.5),)))
+    assert fleet.learners[0].plan_step(1.0) is None
+    assert fleet.learners[0].build_update() is None
+
+
+def test_one_label_on_each_box_continues_from_the_variant():
+    fleet = Fleet(3)
+    fleet.run_round()
+    error = fleet.measure_error(1)
+    record, _ = decode_update(fleet.model, Fleet(1).train_box(0, label_count=1))
+    assert (record.example_counts, record.unlabelled_count) == ((1, 1), 64)
+    assert len(fleet.run_round([1, 1, 1]).counted) == 3
+    assert fleet.base.weights[1][scales.GAIN].any()
+    assert fleet.measure_error(1) < error + 0.01
+
+
+def test_many_labels_overrule_alignment_on_every_box():
+    fleet = Fleet(4)
+    fleet.run_round()
+    contribution = fleet.run_round([100, 100, 100, 0]).counted["3"]
+    assert (contribution.weight, contribution.note) == (0, "overruled_by_labels")
+    assert fleet.measure_error(1) < 0.05
+    assert fleet.train_box(3) is None  # its alignment would undo their statistics
+
+
+def test_labelled_step_of_one_box_is_not_hidden_by_boxes_without_labels():
+    fleet = Fleet(4)
+    result = fleet.run_round([2, 0, 0, 0])
+    assert result.rejected == {"0": "too_few_contributors"} and len(result.counted) == 3
+    assert not fleet.base.weights[1][scales.GAIN].any()
+
+
+def test_frozen_pass_computes_the_served_model_and_its_gradient():
+    model, anchored = anchor_version_1()
+    generator, weights = np.random.default_rng(0), dict(anchored)
+    for name in scales.PARAMETER_NAMES:
+        weights[name] = generator.normal(0, 0.2, weights[name].shape).astype(np.float32)
+    inputs, labels = FOG.inputs[:8].astype(np.float32), FOG.labels[0][:8]  # not in bfloat16
+    tasks = np.zeros(8, np.intp)
+    merged = scales.merge_statistics(*(weights[name] for name in scales.PARAMETER_NAMES))
+    features = create_scaled_network(model, weights).run_frozen(inputs, *merged).features
+    np.testing.assert_allclose(features, model.compute_features(weights, inputs), atol=1e-3)
+
+    def compute_loss(gain):
+        probabilities = model.predict({**weights, scales.GAIN: gain}, inputs, tasks).probabilities
+        return -np.log(probabilities[np.arange(8), labels]).mean()
+
+    gradients, _ = ScaleGradients(model, weights).compute_gradients(
+        Batch(inputs, tasks, labels), is_frozen=True
+    )
+    norm = np.linalg.norm(gradients[scales.GAIN])
+    step = 1e-3 * gradients[scales.GAIN] / norm
+    losses = [compute_loss(weights[scales.GAIN] + sign * step) for sign in (1, -1)]
+    assert (losses[0] - losses[1]) / 2e-3 == pytest.approx(norm, rel=0.03)
+
+
+def test_class_moments_are_stored_where_release_0_4_0_ignores_them():
+    model, weights = anchor_version_1()
+    files = split_model(model, weights)
+    names = safetensors.numpy.load(files.base_content).keys()
+    assert names - model.tensor_types.keys() == {INT8_RANGES}
+    assert np.array_equal(files.decode_weights(model)[CLASS_MOMENTS], weights[CLASS_MOMENTS])
+    exported = export_model(files.content, lambda _: files.base_content)
+    assert CLASS_MOMENTS not in decode_tensors(exported)
+
+
+def test_operator_is_told_if_the_gate_is_too_small_for_alignment():
+    _, weights, note = anchor_model(
+        *train_version_1(), create_frames(32, 1), SCALES_POLICY.training
+    )
+    assert CLASS_MOMENTS not in weights
+    assert "since learning without them needs 64 rows of gate data, and there are 32" in note
