@@ -43,7 +43,8 @@ def run_main_job(tmp_path, **data_options):
     frames, weights = tmp_path / "frames.npz", tmp_path / "v1.safetensors"
     invoke_command("compose-frames", photographs, frames, "--mosaic-size", 24, "--count", 2000)
     fine_tune = [sys.executable, "-m", "examples.resnet18.fine_tune", frames, weights]
-    options = ["--module", f"{__name__}:SmallNetwork", "--model", FACTORY]
+    # With augmentation, version 1 would have little to recover from.
+    options = ["--module", f"{__name__}:SmallNetwork", "--model", FACTORY, "--no-augmentation"]
     subprocess.run(
         [*fine_tune, *options, "--epochs", "10", "--learning-rate", "0.02"], cwd=ROOT, check=True
     )

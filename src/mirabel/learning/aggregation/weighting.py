@@ -136,7 +136,8 @@ def _find_overruled_updates(summaries: Sequence[UpdateSummary], scores: Array) -
     is_aligned = np.array([item.record.unlabelled_count > 0 for item in summaries], bool)
     is_labelled = np.array([item.norm > 0 and item.statistics_norm > 0 for item in summaries], bool)
     labelled_count = np.count_nonzero(is_labelled & ~is_aligned & (scores > 0))
-    return is_aligned & (labelled_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN)
+    is_overruled: Array = is_aligned & (labelled_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN)
+    return is_overruled
 
 
 def _find_outlier(claims: Array) -> int | None:

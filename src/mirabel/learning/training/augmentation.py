@@ -54,7 +54,7 @@ def _add_veil(image: FloatArray, strength: float, generator: Generator) -> Float
     """Blend with one colour, evenly or in patches. A negative opacity raises the contrast."""
     colour = (generator.random() + generator.normal(0, 0.1, (len(image), 1, 1))).astype(np.float32)
     opacity = 1.1 * strength - 0.4 + 0.2 * generator.random() * _draw_field(image, 1, generator)
-    veiled: FloatArray = image + np.minimum(opacity, 0.8, dtype=np.float32) * (colour - image)
+    veiled: Array = image + np.minimum(opacity, 0.8, dtype=np.float32) * (colour - image)
     return veiled
 
 
@@ -68,7 +68,7 @@ def _convolve_image(image: FloatArray, strength: float, generator: Generator) ->
     padded = np.pad(image, ((0, 0), (margin, margin), (margin, margin)), "edge")
     total = sum(padded[:, y : y + height, x : x + width] for y, x in offsets + margin)
     weight = 1.0 if generator.random() < 0.7 else -1.0
-    convolved: FloatArray = image + weight * (total / _TAP_COUNT - image)
+    convolved: Array = image + weight * (total / _TAP_COUNT - image)
     return convolved
 
 
