@@ -1,7 +1,6 @@
 """How the server and the trainer load a model file: from a copy whose digest they have checked."""
 
 import functools
-import mmap
 from pathlib import Path
 
 from mirabel.box.serving.priority import lock_buffer
@@ -26,7 +25,7 @@ class VerifiedModelReader:
             buffer, lambda digest: self._copy_base(get_base_path(path.parent, digest))
         )
 
-    def _copy_file(self, path: Path) -> mmap.mmap:
+    def _copy_file(self, path: Path) -> memoryview:
         try:
             buffer, digest = map_sealed_copy(path)
             if get_expected_digest(path) not in (None, digest):

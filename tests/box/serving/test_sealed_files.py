@@ -8,6 +8,8 @@ import pytest
 from mirabel.box.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
 from mirabel.box.serving import sealed_files
 from mirabel.box.serving.sealed_files import map_sealed_copy
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 
 @pytest.fixture
@@ -45,11 +47,11 @@ def test_link_to_other_content_or_to_a_writable_copy_is_ignored(path):
     assert map_sealed_copy(path)[0][:] == b"weights" != other_buffer[:]
 
     with os.fdopen(create_memory_file("mirabel-model"), "wb", 0) as writable:
-        writable.write(b"weights")
+        writable.write(b"weights".rjust(64, b"\0"))
         link.unlink()
         link.symlink_to(f"/proc/self/fd/{writable.fileno()}")
         buffer, _ = map_sealed_copy(path)
-        os.pwrite(writable.fileno(), b"damaged", 0)
+        os.pwrite(writable.fileno(), b"damaged", 57)
         assert buffer[:] == b"weights"
 
 
@@ -58,7 +60,7 @@ def test_link_to_a_copy_that_can_shrink_is_replaced(path):
     map_sealed_copy(path)
     (link,) = path.parent.glob(f"mirabel-model-{os.geteuid()}-*")
     with os.fdopen(create_memory_file("mirabel-model"), "wb", 0) as file:
-        file.write(b"weights")
+        file.write(b"weights".rjust(64, b"\0"))
         fcntl.fcntl(file, F_ADD_SEALS, F_SEAL_WRITE)
         link.unlink()
         link.symlink_to(f"/proc/self/fd/{file.fileno()}")
@@ -80,3 +82,10 @@ def test_stale_link_to_another_kind_of_descriptor_is_not_opened(path, monkeypatc
 def test_copy_is_private_on_a_host_without_the_link_directory(path, monkeypatch):
     monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", path.parent / "absent")
     assert map_sealed_copy(path)[0][:] == b"weights"
+
+
+def test_matrices_of_the_reference_model_start_on_cache_lines(path):
+    model = load_model(ModelSpec((TaskSpec("a", 3), TaskSpec("b", 4))))
+    path.write_bytes(model.serialize(model.initialize_weights(0)))
+    weights = model.deserialize(map_sealed_copy(path)[0])
+    assert [weights[f"layers.{index}.weight"].ctypes.data % 64 for index in range(3)] == [0] * 3

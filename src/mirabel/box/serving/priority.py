@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import itertools
 import math
-import mmap
 import os
 import platform
 import struct
@@ -92,7 +91,7 @@ def lock_mapped_memory() -> None:
             _lock_range(start, end - start)
 
 
-def lock_buffer(buffer: mmap.mmap) -> None:
+def lock_buffer(buffer: memoryview) -> None:
     """Keep `buffer` resident until it is unmapped."""
     _lock_range(np.frombuffer(buffer, np.uint8).ctypes.data, len(buffer))
 

@@ -18,37 +18,42 @@ from mirabel.common.files import compute_digest
 _NAME = "mirabel-model"
 _SEALS = memory_files.F_SEAL_WRITE | memory_files.F_SEAL_SHRINK
 _LINK_DIRECTORY = Path("/dev/shm")
+# A copy ends on a cache line, which aligns the backbone's matrices: they are the last tensors of a
+# file. A batch of the reference model takes up to 1.8 times as long with unaligned ones.
+_CACHE_LINE_BYTES = 64
 
 
-def map_sealed_copy(path: Path) -> tuple[mmap.mmap, str]:
+def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
     """Return the content of `path` and its digest. The kernel frees a copy with its last user."""
     with contextlib.ExitStack() as stack, path.open("rb") as file:
         copy = stack.enter_context(os.fdopen(memory_files.create_memory_file(_NAME), "wb"))
+        offset = copy.write(bytes(-os.fstat(file.fileno()).st_size % _CACHE_LINE_BYTES))
         shutil.copyfileobj(file, copy)
-        if not copy.tell():
+        if copy.tell() == offset:
             raise OSError(f"{path} is empty")
         copy.flush()
         fcntl.fcntl(copy, memory_files.F_ADD_SEALS, _SEALS)
         buffer = mmap.mmap(copy.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
         weakref.finalize(buffer, stack.pop_all().close)
-    digest = compute_digest(memoryview(buffer))
+    digest = compute_digest(content := memoryview(buffer)[offset:])
     # A user has at most 256 links, so stale ones are overwritten and need no pruning.
     link = _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}"
-    if shared := _map_linked_copy(link, digest):
-        buffer = shared
+    if shared := _map_linked_copy(link, offset, digest):
+        content = shared
     else:
         with contextlib.suppress(OSError):
             link.unlink(missing_ok=True)
             link.symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
-    return buffer, digest
+    return content, digest
 
 
-def _map_linked_copy(link: Path, digest: str) -> mmap.mmap | None:
+def _map_linked_copy(link: Path, offset: int, digest: str) -> memoryview | None:
     """The link is not trusted: it may be stale, and name any descriptor of any process."""
     with contextlib.suppress(OSError, ValueError):
         if link.readlink().readlink().name.startswith(f"memfd:{_NAME}"):
             with os.fdopen(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
                 if fcntl.fcntl(file, memory_files.F_GET_SEALS) & _SEALS == _SEALS:
                     buffer = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-                    return buffer if compute_digest(memoryview(buffer)) == digest else None
+                    content = memoryview(buffer)[offset:]
+                    return content if compute_digest(content) == digest else None
     return None
