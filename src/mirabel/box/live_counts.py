@@ -38,13 +38,14 @@ class LiveCounters:
     def __init__(self) -> None:
         memory = mmap.mmap(-1, 8 * int(np.prod(_SHAPE)))
         self._words = np.frombuffer(memory, np.int64).reshape(_SHAPE)
+        self._cells = memoryview(memory).cast("q", _SHAPE)  # indexed faster than the array
 
     def add_label(self, version: int, variant: int, task_index: int, is_wrong: bool) -> None:
         quotient, remainder = divmod(int(version), VERSION_COUNT_MAX)
         for column in range(1 + bool(is_wrong)):
             index = (task_index, column, variant, remainder)
-            word = max(int(self._words[index]), quotient << _COUNT_BITS)
-            self._words[index] = word + (word >> _COUNT_BITS == quotient)
+            word = max(self._cells[index], quotient << _COUNT_BITS)
+            self._cells[index] = word + (word >> _COUNT_BITS == quotient)
 
     def read_counts(self, task_count: int) -> dict[ModelKey, Counts]:
         words = self._words[:task_count].copy().reshape(-1, *_SHAPE[2:])

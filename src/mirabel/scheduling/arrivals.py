@@ -12,14 +12,14 @@ _PAUSE_FACTOR = 3.0
 
 
 class Arrivals:
-    """The core adds to the two offered totals, and calls `update_rate` now and then."""
+    """The core adds to the offered and admitted totals, and calls `update_rate` now and then."""
 
     def __init__(self, deadline_s: float) -> None:
         self.offered_row_count, self.offered_decode_s = 0, 0.0  # since the last update
         self.rows_per_s = self.decode_fraction = 0.0
         self._deadline_s = deadline_s
-        self._admitted_s = defaultdict[int, float](float)  # by route, decaying like the rate
-        self._admitted_row_count = 0.0  # likewise
+        self.admitted_s = defaultdict[int, float](float)  # by route, decaying like the rate
+        self.admitted_row_count = 0.0  # likewise
         self._mean_interval_s = deadline_s
         self._arrived_at_s = self._delayed_until_s = -math.inf
 
@@ -29,21 +29,17 @@ class Arrivals:
         decode_fraction = self.offered_decode_s / elapsed_s
         self.decode_fraction += (1 - decay) * (decode_fraction - self.decode_fraction)
         self.offered_row_count, self.offered_decode_s = 0, 0.0
-        self._admitted_row_count *= decay
-        for route in self._admitted_s:
-            self._admitted_s[route] *= decay
-
-    def record_admission(self, route: int, row_count: int, work_s: float) -> None:
-        self._admitted_s[route] += work_s
-        self._admitted_row_count += row_count
+        self.admitted_row_count *= decay
+        for route in self.admitted_s:
+            self.admitted_s[route] *= decay
 
     def compute_service_rate(self) -> float:
         """Return the rows per second of a busy device, for requests like those lately admitted."""
-        return self._admitted_row_count / (sum(self._admitted_s.values()) or math.inf)
+        return self.admitted_row_count / (sum(self.admitted_s.values()) or math.inf)
 
     def is_heavy(self, route: int) -> bool:
         """Return whether `route` has lately had about as much of the device as any other."""
-        totals_s = self._admitted_s
+        totals_s = self.admitted_s
         return totals_s[route] >= _HEAVY_FRACTION * max(totals_s.values())
 
     def get_hidden_pause(self) -> float:
@@ -56,10 +52,14 @@ class Arrivals:
         The first request after an unusual gap may be as old as the gap. A client that then sends
         at twice its usual rate has caught up after the same time again.
         """
-        if (interval_s := min(arrival_s - self._arrived_at_s, self._deadline_s)) > 0:
-            self._arrived_at_s, pause_min_s = arrival_s, _PAUSE_FACTOR * self._mean_interval_s
-            if pause_min_s < interval_s < self._deadline_s:
-                self._delayed_until_s = arrival_s + interval_s
-            gain = min(1.0, interval_s / _RATE_TIME_CONSTANT_S)
-            self._mean_interval_s += gain * (min(interval_s, pause_min_s) - self._mean_interval_s)
+        if (interval_s := arrival_s - self._arrived_at_s) > 0.0:  # for each request, so no calls
+            self._arrived_at_s, mean_s = arrival_s, self._mean_interval_s
+            if interval_s > self._deadline_s:
+                interval_s = self._deadline_s
+            gain = interval_s / _RATE_TIME_CONSTANT_S if interval_s < _RATE_TIME_CONSTANT_S else 1.0
+            if interval_s > _PAUSE_FACTOR * mean_s:
+                if interval_s < self._deadline_s:
+                    self._delayed_until_s = arrival_s + interval_s
+                interval_s = _PAUSE_FACTOR * mean_s
+            self._mean_interval_s = mean_s + gain * (interval_s - mean_s)
         return self._delayed_until_s - arrival_s

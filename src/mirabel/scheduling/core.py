@@ -10,7 +10,8 @@ the simulator and the tests all run this loop around it:
 
 A device that works by itself is replayed: it runs in the time of the receive timestamps, so it
 needs no wake-up to start a batch. Before each `submit`, the caller then also finishes and starts
-the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`.
+the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`. It may skip that
+for an arrival before `idle_until_s`.
 """
 
 import copy
@@ -28,7 +29,10 @@ from mirabel.scheduling.settings import ServingSettings
 Refusal = Literal["stale", "deadline", "overload", "training"]
 
 _UPDATE_INTERVAL_S = 0.2
+# A box that delays its reads waits for this many rows too, for up to this long.
+_QUIET_ROW_COUNT, _QUIET_UPDATE_INTERVAL_S = 12, 0.6
 _PROBE_INTERVAL_S = 0.1
+_ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
 # the second, so that batches stay large and other routes find room.
 _SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
@@ -51,6 +55,9 @@ _DECODING_FRACTION = 0.6
 # it gets up to this fraction of the deadline.
 _INPUT_SLICE_S, _INPUT_FRACTION = 0.005, 0.2
 _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
+# A box with a latency target reads its first request at once for this long after a short timeout.
+_TIMEOUT_MEMORY_S = 60.0
+_DELAYED_READ_RATE_MIN = 2.0  # rows per second; a box with fewer gains nothing by a delay
 _TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
 
 
@@ -76,6 +83,12 @@ class ServingCore(Generic[R]):
         self.stable_cameras: tuple[int, ...] = ()  # those that a second model answers
         self.reserves_second_pass = False  # otherwise that model runs only in spare time
         self.is_lazy = False
+        self.idle_until_s = -math.inf  # no batch of a replay starts before this
+        # With a target and an empty plan, the first input may stay unread for this long, so that
+        # one wake-up reads and answers a whole batch. Call `record_delayed_read` after that.
+        self.read_delay_s = 0.0
+        # Until this age, `check_arrival` and `check_overload` accept every request.
+        self.unchecked_age_s = 0.0
         # Admitted, and too late even for an idle device at full speed. The caller removes them.
         self.expired: list[R] = []
         self._target_s = (settings.target_latency_ms or 0.0) / 1000
@@ -93,11 +106,12 @@ class ServingCore(Generic[R]):
         self._running: Batch[R] | None = None
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
+        self._idle_read_delay_s = 0.0
         self._early_s = 0.0  # with a target: how long before its deadline a batch should end
         self.utilization = 0.0  # by the offered work, without the overhead of batches
         self._is_overloaded = self._needs_probe = self._is_shedding = False
         self._overloading_tasks: set[tuple[int, ...]] = set()  # refused since a batch last ended
-        self._overlapped_at_s = self._updated_at_s = -math.inf
+        self._overlapped_at_s = self._updated_at_s = self._short_timeout_at_s = -math.inf
         # The last batch: its start, its predicted or actual end, and the stalls that it has met.
         self._started_at_s = self._free_at_s = -math.inf
         self._stalled_s = 0.0
@@ -105,6 +119,7 @@ class ServingCore(Generic[R]):
         self._reserved_until_s = -math.inf  # heavy routes are refused, so that training runs
         # As planned by the last wait: when the loop runs again, and when it reads input.
         self._wake_at_s = self._read_at_s = math.inf
+        self._waiting_row_count_max = 0  # a row that joins a smaller batch leaves room in it
         self._is_timed = False  # its lateness shows how crowded a shared host is
 
     def submit(
@@ -123,37 +138,37 @@ class ServingCore(Generic[R]):
         `decode_s` is the CPU time by which its decoding and its outputs will lengthen its batch.
         `camera` selects its model, and defaults to its route.
         """
-        host, latency, arrivals, plan = self.host, self.latency, self._arrivals, self._plan
+        host, arrivals, plan = self.host, self._arrivals, self._plan
+        batches = plan.batches
         if now_s - self._read_at_s > host.stall_min_s:
             self._record_stall(max(arrival_s, self._read_at_s), now_s)
         if (time_s := arrival_s if self.is_replaying else now_s) < self._offered_at_s:
             time_s = self._offered_at_s
         self._offered_at_s = time_s
         arrivals.offered_row_count += row_count
-        arrivals.offered_decode_s += decode_s
-        work_s, timeout_s = latency.predict_work(row_count, decode_s), deadline_s - arrival_s
-        if timeout_s < self._timeout_min_s:
-            self._timeout_min_s = timeout_s
-        margin_s = host.compute_margin(deadline_s, now_s, self.is_replaying)
+        work_s = self.latency.row_s * row_count
+        if decode_s:
+            arrivals.offered_decode_s += decode_s
+            work_s = self.latency.predict_work(row_count, decode_s)
+        margin_s, margin_factor = host.margin_s, 1.0
+        if host.is_stopping:
+            margin_s = host.compute_margin(deadline_s, now_s, self.is_replaying)
         if self._target_s and (delay_s := arrivals.estimate_client_delay(arrival_s)) > margin_s:
             margin_s = delay_s
-        # A short timeout cannot afford the whole margin, but meets the same stalls.
-        margin_factor = math.sqrt(timeout_s / self._deadline_s)
+        if deadline_s != arrival_s + self._deadline_s:
+            margin_factor = self._record_timeout(deadline_s - arrival_s, now_s)
         due_s = deadline_s - margin_factor * margin_s
 
-        if is_queued := bool(plan.batches or self._running):
-            self._overlapped_at_s = time_s
-        start_s = max(self._free_at_s, time_s)
-        if is_queued and not self.is_replaying and self.has_backlog():
-            start_s += _INPUT_SLICE_S * len(plan.batches)
         route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
         camera = route if camera is None else camera
+        start_s = self._free_at_s if self._free_at_s > time_s else time_s
         second_pass_s = 0.0
-        if self.reserves_second_pass and (stable := self.stable_cameras) and plan.batches:
-            last = plan.batches[-1]
-            if last.entries and not last.second_pass_s:
-                is_other_model = (camera in stable) != (last.entries[0].camera in stable)
-                second_pass_s = is_other_model * latency.overhead_s
+        if is_queued := batches or self._running:
+            self._overlapped_at_s = time_s
+            if not self.is_replaying and self.has_backlog():
+                start_s += _INPUT_SLICE_S * len(batches)
+            if self.reserves_second_pass and self.stable_cameras and batches:
+                second_pass_s = self._predict_second_pass(camera)
         batch, finish_s = plan.find_batch(row_count, start_s + work_s, second_pass_s)
         if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
@@ -167,16 +182,24 @@ class ServingCore(Generic[R]):
         if finish_s + slack_s > due_s and arrivals.is_heavy(route):
             if is_queued:
                 self._overloading_tasks.add(task_indices)
+                self.unchecked_age_s = -math.inf
             return self._refuse_rows("overload", row_count, work_s, time_s)
 
-        if not plan.batches:
+        if not batches:
             self._planned_at_s = time_s
         if second_pass_s and batch.entries:
             batch.second_pass_s = second_pass_s
             batch.decode_s += second_pass_s
+        # A row that joins a waiting batch advances its start by no more than its own time.
+        is_joining = due_s >= batch.due_s and not (decode_s or second_pass_s) and row_count == 1
+        idle_until_s = self._free_at_s
+        if is_joining and batch.row_count < self._waiting_row_count_max:
+            idle_until_s = self.idle_until_s - work_s
+        self.idle_until_s = idle_until_s if idle_until_s > self._free_at_s else self._free_at_s
         entry = Entry(request, camera, row_count, decode_s, deadline_s, margin_factor)
         plan.add_entry(entry, batch, due_s)
-        arrivals.record_admission(route, row_count, work_s)
+        arrivals.admitted_s[route] += work_s
+        arrivals.admitted_row_count += row_count
         return None
 
     def reserve_device(self, duration_s: float, now_s: float) -> None:
@@ -189,7 +212,7 @@ class ServingCore(Generic[R]):
             return
         if not batches:
             self._planned_at_s = now_s
-        self._offered_at_s = max(self._offered_at_s, now_s)
+        self._offered_at_s, self.idle_until_s = max(self._offered_at_s, now_s), -math.inf
         batches.append(Batch([], decode_s=duration_s, is_closed=True, is_reservation=True))
 
     def try_replace_latency(self, latency: LatencyModel, now_s: float) -> bool:
@@ -203,6 +226,7 @@ class ServingCore(Generic[R]):
         if trial.compute_slack(now_s) < 0:
             return False
         self.latency, self._plan, self._has_overhead = latency, plan, _has_overhead(latency)
+        self.idle_until_s = -math.inf
         return True
 
     def check_arrival(self, arrival_s: float, now_s: float) -> Refusal | None:
@@ -251,9 +275,17 @@ class ServingCore(Generic[R]):
         """
         host = self.host
         self.record_wake(now_s)  # the loop may have been stalled while it ran
-        until_s = completion_s if self._running else self._get_start_time(now_s)
-        if self.is_replaying and self._plan.batches and not self._running:
-            until_s += self.latency.predict_duration(self._plan.batches[0].row_count + 1)
+        batches, self.read_delay_s = self._plan.batches, 0.0
+        if self._running:
+            until_s = completion_s
+        elif batches or self._needs_probe:
+            until_s = self._get_start_time(now_s)
+            if self.is_replaying and batches:
+                until_s += self.latency.predict_duration(batches[0].row_count + 1)
+        else:
+            until_s = math.inf
+            if may_defer_input and self.is_replaying and not host.has_recent_stop:
+                self.read_delay_s = 0.0 if self._is_shedding else self._idle_read_delay_s
         if self._is_shedding:
             until_s = min(until_s, now_s + self._target_s)
         is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
@@ -270,20 +302,34 @@ class ServingCore(Generic[R]):
         self._is_timed = self._is_shedding or (defers_input and self._target_s > 0)
         return until_s, defers_input
 
+    def record_delayed_read(self, read_at_s: float) -> None:
+        """Record that input has arrived, and that the loop has then slept until `read_at_s`."""
+        self._wake_at_s = self._read_at_s = read_at_s
+        self._is_timed = True
+
     def record_wake(self, now_s: float) -> None:
-        planned_s, self._wake_at_s = self._wake_at_s, now_s
+        planned_s, self._wake_at_s, self.idle_until_s = self._wake_at_s, now_s, -math.inf
         if (delay_s := now_s - planned_s) > self.host.stall_min_s:
             self._record_stall(planned_s, now_s)
             self._stalled_s += delay_s
         if self._is_timed:
             self._record_lateness(delay_s, now_s)
-        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
+        if (elapsed_s := now_s - self._updated_at_s) >= _UPDATE_INTERVAL_S and (
+            elapsed_s >= _QUIET_UPDATE_INTERVAL_S
+            or self._arrivals.offered_row_count > _QUIET_ROW_COUNT
+            or self.host.has_recent_stop
+            or not self._idle_read_delay_s
+        ):
             self._update_estimates(now_s)
+        is_checking = self._is_shedding or self._overloading_tasks
+        self.unchecked_age_s = -math.inf if is_checking else SATURATED_FRACTION * self._deadline_s
+        if not (is_checking or self.is_saturated):
+            self.unchecked_age_s = _STALE_FRACTION * self._deadline_s
 
     def start_batch(self, now_s: float, until_s: float = math.inf) -> Batch[R] | None:
         """Remove the next batch from the plan if it is due, and starts before `until_s`."""
         latency, plan, host = self.latency, self._plan, self.host
-        if self._running:
+        if self._running or not (plan.batches or self._needs_probe):
             return None
         start_s = self._get_start_time(now_s)
         if not self.is_replaying:  # a wait for less than the overhead is not worth a wake-up
@@ -318,13 +364,15 @@ class ServingCore(Generic[R]):
         `decode_s` is the part of that time which its decoding took.
         """
         batch, self._running, latency = self._running, None, self.latency
+        self.idle_until_s = -math.inf
         if batch is None:
             raise RuntimeError("finish_batch was called with no running batch")
         if batch.is_reservation:
             self._free_at_s = now_s
             return
         end_s = self._started_at_s + duration_s if self.is_replaying else now_s
-        self._record_stall(self._free_at_s, end_s)
+        if end_s - self._free_at_s > self.host.stall_min_s:
+            self._record_stall(self._free_at_s, end_s)
         self._free_at_s = end_s
         self._overloading_tasks.clear()
         if not self.is_replaying:  # a batch on the caller's thread is not a stall
@@ -344,8 +392,23 @@ class ServingCore(Generic[R]):
         slack_s = self._running.due_s - now_s if self._running else math.inf
         return min(slack_s, self._plan.compute_slack(now_s))
 
+    def _record_timeout(self, timeout_s: float, now_s: float) -> float:
+        """Return the part of the margin that `timeout_s` affords. It meets the same stalls."""
+        self._timeout_min_s = min(self._timeout_min_s, timeout_s)
+        self._short_timeout_at_s, self._idle_read_delay_s = now_s, 0.0
+        return math.sqrt(timeout_s / self._deadline_s)
+
+    def _predict_second_pass(self, camera: int) -> float:
+        """Return the overhead of running the last batch with the model of `camera` too."""
+        last, stable = self._plan.batches[-1], self.stable_cameras
+        if not last.entries or last.second_pass_s:
+            return 0.0
+        is_other_model = (camera in stable) != (last.entries[0].camera in stable)
+        return is_other_model * self.latency.overhead_s
+
     def _record_stall(self, start_s: float, now_s: float) -> None:
         if now_s - start_s > self.host.stall_min_s:
+            self.idle_until_s = self.unchecked_age_s = -math.inf
             self.host.record_stall(start_s, now_s)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
             if self._target_s:  # a box that is late enough never sets a timer
@@ -357,12 +420,12 @@ class ServingCore(Generic[R]):
         self._is_shedding, self._is_timed = crowding > 1 + min(1.0, self.utilization), False
 
     def _get_start_time(self, now_s: float) -> float:
-        """Return when to start the first batch. A replay asks for each request, so avoid calls."""
+        """Return when to start the first batch, or else the probe."""
         plan, earliest_s = self._plan.batches, now_s
         if self.is_replaying and (earliest_s := self._offered_at_s) < self._free_at_s:
             earliest_s = self._free_at_s
         if not plan:
-            return earliest_s if self._needs_probe else math.inf
+            return earliest_s
         first, room_s = plan[0], self._plan.compute_room(plan[0], 1)
         if not self.is_lazy or self.host.is_stopping or len(plan) > 1 or room_s <= 0:
             return earliest_s
@@ -372,6 +435,11 @@ class ServingCore(Generic[R]):
         # A replay sees each arrival in time, and so needs room only for the next one.
         latest_s -= self.latency.predict_duration(first.row_count + 1, first.decode_s)
         if self.is_replaying:
+            self.idle_until_s = latest_s - _ROUNDING_S
+            free_row_count = self._plan.batch_rows_max - first.row_count
+            if room_s < free_row_count * self.latency.calibrated_row_s:
+                free_row_count = int(room_s / self.latency.calibrated_row_s)
+            self._waiting_row_count_max = first.row_count + free_row_count - 1
             return latest_s if latest_s > earliest_s else earliest_s
         wait_s = (latest_s - now_s) / (1.0 + self.utilization)
         if wait_s * self.utilization > room_s:
@@ -412,3 +480,11 @@ class ServingCore(Generic[R]):
         )
         is_useful = is_busy and budget.may_wait and (self._has_overhead or budget.is_learning)
         self.is_lazy = self._may_wait and (bool(self._target_s) or is_useful)
+        is_delayable = (
+            self._may_wait
+            and self._target_s
+            and arrivals.rows_per_s > _DELAYED_READ_RATE_MIN
+            and now_s - self._short_timeout_at_s > _TIMEOUT_MEMORY_S
+        )
+        delay_s = min(self._deadline_s - self._early_s, _READ_INTERVAL_FRACTION * self._deadline_s)
+        self._idle_read_delay_s = delay_s if is_delayable else 0.0

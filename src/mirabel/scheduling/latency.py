@@ -20,19 +20,22 @@ class LatencyModel:
         self.overhead_s = self.calibrated_overhead_s = overhead_s
         self.row_s = self.calibrated_row_s = row_s
         self._slowdowns = deque([1.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
-        self._decode_slowdown, self._decode_slowdowns = 1.0, self._slowdowns.copy()
+        self.decode_slowdown, self._decode_slowdowns = 1.0, self._slowdowns.copy()
 
     def predict_work(self, row_count: float, decode_s: float = 0.0) -> float:
         """Return the time that rows, whose decoding is predicted to take `decode_s`, add."""
-        return self.row_s * row_count + self._decode_slowdown * decode_s
+        return self.row_s * row_count + self.decode_slowdown * decode_s
 
     def predict_duration(self, row_count: float, decode_s: float = 0.0) -> float:
-        return self.overhead_s + self.row_s * row_count + self._decode_slowdown * decode_s
+        return self.overhead_s + self.row_s * row_count + self.decode_slowdown * decode_s
 
     def record_decoding(self, predicted_s: float, actual_s: float) -> None:
         """Call this for every batch, so that a slowdown which refuses all images is forgotten."""
+        if not predicted_s and self.decode_slowdown == 1.0:
+            self._decode_slowdowns.append(1.0)  # which cannot raise the median
+            return
         self._decode_slowdowns.append(max(1.0, actual_s / predicted_s) if predicted_s else 1.0)
-        self._decode_slowdown = sorted(self._decode_slowdowns)[_SAMPLE_COUNT // 2]
+        self.decode_slowdown = sorted(self._decode_slowdowns)[_SAMPLE_COUNT // 2]
 
     def get_shortest_duration(self, row_count: int) -> float:
         """Return the duration at the calibrated speed, or at the present one if that is faster."""

@@ -43,7 +43,7 @@ class Plan(Generic[R]):
         self.batches: list[Batch[R]] = []
         self.batch_rows_max = batch_rows_max
         self._latency = latency
-        self._full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
+        self.full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
 
     def find_batch(
         self, row_count: int, finish_s: float, joining_s: float = 0.0
@@ -52,12 +52,18 @@ class Plan(Generic[R]):
 
         `joining_s` is the further time that the rows would take in the last batch.
         """
-        for batch in self.batches:
-            finish_s += self._latency.predict_duration(batch.row_count, batch.decode_s)
-        joined_s = finish_s + joining_s
-        if self.batches and joined_s <= batch.due_s and self.compute_room(batch, row_count) > 0:
-            return batch, joined_s
-        return Batch([]), finish_s + self._latency.overhead_s
+        latency, batch = self._latency, None
+        for batch in self.batches:  # `predict_duration`, without a call for each request
+            finish_s += latency.overhead_s + latency.row_s * batch.row_count
+            if batch.decode_s:
+                finish_s += latency.decode_slowdown * batch.decode_s
+        if (
+            batch is not None
+            and finish_s + joining_s <= batch.due_s
+            and self.compute_room(batch, row_count) > 0.0
+        ):
+            return batch, finish_s + joining_s
+        return Batch([]), finish_s + latency.overhead_s
 
     def add_entry(self, entry: Entry[R], batch: Batch[R], due_s: float) -> None:
         if not batch.entries:
@@ -72,14 +78,15 @@ class Plan(Generic[R]):
         """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
         if batch.is_closed or batch.row_count + row_count > self.batch_rows_max:
             return 0.0
-        return self._full_s - batch.row_count * self._latency.calibrated_row_s - batch.decode_s
+        return self.full_s - batch.row_count * self._latency.calibrated_row_s - batch.decode_s
 
     def compute_slack(self, start_s: float) -> float:
         """Return how much later the first batch could start, with none ending after it is due."""
         slack_s = math.inf
         for batch in self.batches:
             start_s += self._latency.predict_duration(batch.row_count, batch.decode_s)
-            slack_s = min(slack_s, batch.due_s - start_s)
+            if batch.due_s - start_s < slack_s:
+                slack_s = batch.due_s - start_s
         return slack_s
 
     def separate_cameras(self, cameras: tuple[int, ...], may_divide: bool, start_s: float) -> None:

@@ -12,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader, decompress_body
-from mirabel.box.serving.protocol import RequestDecoder, parse_request
+from mirabel.box.serving.protocol import RequestDecoder, RequestKind, parse_request
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import SPEC, create_images, create_json_body, encode_request
@@ -138,7 +138,8 @@ def create_template(decoder, request_id, datatype="UINT8"):
     text = json.dumps(create_body(tensor, id="ID", parameters={"timeout": 50_000})).encode()
     text = text.replace(b'"ID"', request_id)
     request = run_steps(parse_request(memoryview(text)))
-    return decoder.create_template(request, text, len(text + rows)), text, rows
+    kind = RequestKind(decoder.get_layout(request), request.timeout_s, request.camera_name)
+    return decoder.create_template(kind, request, text, len(text + rows)), text, rows
 
 
 @pytest.mark.parametrize("request_id", [b'"abc"', b'""', b"null"])
@@ -152,7 +153,8 @@ def test_template_matches_only_what_the_parser_reads_alike(request_id):
         if match := template.match_body(edited + rows):
             request = run_steps(parse_request(memoryview(edited)))
             layout, inputs = decode_rows(decoder, edited, rows)
-            assert match == (layout, request.id or "", request.timeout_s, "", inputs, None)
+            assert match == (request.id or "", inputs)
+            assert template.kind == RequestKind(layout, request.timeout_s, request.camera_name)
 
 
 @pytest.mark.parametrize(
@@ -163,11 +165,12 @@ def test_ambiguous_id_or_long_json_gives_no_template(request_id):
 
 
 def test_template_leaves_rows_that_are_not_finite_to_the_parser():
-    template, text, _ = create_template(create_decoder("FP32"), b'"a"', "FP32")
+    decoder = create_decoder("FP32")
+    template, text, _ = create_template(decoder, b'"a"', "FP32")
     rows = np.full(4, np.nan, np.float32).tobytes()
     assert template.match_body(text + rows) is None
     with pytest.raises(HttpError, match="not a finite FP32"):
-        decode_rows(template.decoder, text, rows)
+        decode_rows(decoder, text, rows)
 
 
 @pytest.mark.parametrize("datatype", ["UINT8", "FP32"])

@@ -27,7 +27,7 @@ def count_refused_rows(body, json_bytes=None, is_compressed=False, check_name=No
     model = load_model(SPEC)
     state = SharedState(model)
     engine = InferenceEngine(Mock(), state, 600.0)
-    engine.core = Mock(is_replaying=False)
+    engine.core = Mock(is_replaying=False, idle_until_s=0.0, unchecked_age_s=-1.0)
     engine.core.check_overload.return_value = None
     engine.core.check_arrival.side_effect = [None, "stale"] if check_name else ["stale"]
     engine.core.check_decoding.return_value = "stale"

@@ -75,13 +75,27 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
     """Return None if the model raises an exception."""
     adapted = loaded.adaptation.read_model()
     model, prepared = loaded.model, adapted or loaded.prepared
-    content = b"".join([request.inputs for request in requests])
-    inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
-    tasks, rows, needs_probabilities = _list_pairs(requests)
+    parts: list[bytes | bytearray] = []
+    tasks: list[int] = []  # these two are by pair
+    rows: list[int] = []
+    row_count, needs_probabilities = 0, False
+    for request in requests:
+        parts.append(request.inputs)
+        for task_index in request.task_indices:
+            if request.row_count == 1:
+                tasks.append(task_index)
+                rows.append(row_count)
+            else:
+                tasks += [task_index] * request.row_count
+                rows += range(row_count, row_count + request.row_count)
+        row_count += request.row_count
+        if request.needs_probabilities:
+            needs_probabilities = True
+    inputs = np.ndarray((row_count, *model.spec.input_shape), model.input_dtype, b"".join(parts))
     try:
-        if needs_probabilities or len(inputs) * model.head_slices[-1].stop > _LOOP_LOGIT_COUNT_MAX:
+        if needs_probabilities or row_count * model.head_slices[-1].stop > _LOOP_LOGIT_COUNT_MAX:
             task_indices = np.array(tasks)
-            row_indices = None if len(rows) == len(inputs) else np.array(rows)
+            row_indices = None if len(rows) == row_count else np.array(rows)
             probabilities = prepared.predict(inputs, task_indices, row_indices)
             answers = model.decide_labels(probabilities, task_indices)
             if not math.isfinite(np.add.reduce(probabilities, axis=None)):
@@ -102,19 +116,6 @@ def create_probe(model: Model, row_count: int) -> Inference:
     return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None, True, 0)
 
 
-def _list_pairs(requests: Sequence[Inference]) -> tuple[list[int], list[int], bool]:
-    """Return each pair's task and row, and whether any request needs probabilities."""
-    tasks, rows, first_row, needs_probabilities = [], [], 0, False
-    for request in requests:
-        for task_index in request.task_indices:
-            for row in range(first_row, first_row + request.row_count):
-                tasks.append(task_index)
-                rows.append(row)
-        first_row += request.row_count
-        needs_probabilities = needs_probabilities or request.needs_probabilities
-    return tasks, rows, needs_probabilities
-
-
 def _find_classes(
     prepared: PreparedModel, inputs: Array, tasks: list[int], rows: list[int]
 ) -> list[int]:
@@ -122,7 +123,7 @@ def _find_classes(
     all_logits = prepared.compute_features(inputs).dot(prepared.weights[HEAD_WEIGHT])
     all_logits += prepared.weights[HEAD_BIAS]
     logits_by_row, columns, labels = all_logits.tolist(), prepared.model.head_slices, []
-    for task_index, row in zip(tasks, rows, strict=True):
+    for task_index, row in zip(tasks, rows):  # noqa: B905 (a keyword makes the call slow)
         logits = logits_by_row[row][columns[task_index]]
         labels.append(logits.index(max(logits)) if math.isfinite(sum(logits)) else NOT_FINITE)
     return labels

@@ -77,10 +77,10 @@ class Connection:
         self._socket = client
         self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
         self._reader = RequestReader(pool.heads)
-        self._replies: list[Reply] = []
+        self.replies: list[Reply] = []  # those that are unsent, in the order of the requests
         self._versioned_reply_ids: set[int] = set()  # of those that are complete and name a version
-        self._flushed_count = 0  # the index of `_replies[0]`
-        self._sent_callbacks: dict[int, Callable[[float], None]] = {}  # by index in `_replies`
+        self.flushed_count = 0  # the index of `replies[0]`
+        self._sent_callbacks: dict[int, Callable[[float], None]] = {}  # by index in `replies`
         self.has_unsent_version = False  # the kernel lacks part of a reply that names a version
         self._output = bytearray()  # accepted for sending, and not yet taken by the kernel
         self._resumes_after_output = False  # `_resume` runs once the kernel has taken `_output`
@@ -96,102 +96,106 @@ class Connection:
         self._unread_since_s: float | None = None  # set if the last read left data behind
         self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
 
-    @_close_on_exception
-    def handle_events(self, mask: int) -> None:
-        if (not self._output or self._send_queued_output()) and not self._is_paused:
-            self._read_input(mask)
-        elif mask & select.EPOLLIN and self._unread_since_s is None:
-            self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
-
     def read_first_input(self, connected_at_s: float) -> None:
         """Read the requests that have arrived since `connected_at_s`, unseen by the event loop."""
         self._unread_since_s = connected_at_s
         self.handle_events(select.EPOLLIN)
 
-    def _read_input(self, mask: int) -> None:
-        pool = self._pool
-        if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
-            self._is_closing = True
-            self.flush()
+    def handle_events(self, mask: int) -> None:
+        """Read once. One whole request with a known head goes straight to its handler."""
         try:
-            data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
-        except BlockingIOError:
-            self._unread_since_s = None
-            return
-        except OSError:
-            self.close()
-            return
-        is_drained = len(data) < _READ_BYTES
-        if not data:
-            self._has_input_ended = self._is_closing = True
-            self.flush()
-        elif not is_drained or mask > _READY_MASK:
-            pool.loop.rearm(self._socket.fileno())
-        if self._is_closing:
-            return
-        previous_read_s = self._read_at_s
-        now_s = self._read_at_s = time.monotonic()
-        if ancillary:
-            arrival_s = pool.clock.convert_timestamp(
-                ancillary[0][2], pool.loop.unread_since_s, now_s
-            )
-            # The mask lacks a FIN that came after the poll, or before the connection's first read.
-            is_stale = now_s - pool.loop.polled_at_s > _MASK_AGE_MAX_S
-            if mask & select.EPOLLRDHUP or is_stale or previous_read_s == -math.inf:
-                arrival_s = exclude_fin(self._socket, arrival_s, now_s)
-        else:
-            arrival_s = pool.loop.unread_since_s
-        if self._tls is not None:
-            data = self._decrypt_input(self._tls, data)
-            if self._is_closed:
+            if (self._output and not self._send_queued_output()) or self._is_paused:
+                if mask & select.EPOLLIN and self._unread_since_s is None:
+                    self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
                 return
-            if self._tls.has_input_ended:  # the timestamp is that of the close_notify
-                arrival_s = min(arrival_s, self._get_oldest_arrival(previous_read_s))
-        if is_drained and not self._replies and (request := self._reader.match_request(data)):
-            self._unread_since_s = None
-            reply = self._call_handler(request[0], request[1], arrival_s, now_s)
-            if type(reply) is bytes:
-                self._send_plaintext(reply)
-            else:
-                self._replies.append(reply)
-            return
-        # The kernel stamps only the newest bytes of a read. Pipelined requests before them get the
-        # earliest time at which they can have arrived.
-        oldest_arrival_s = self._get_oldest_arrival(previous_read_s)
-        self._unread_since_s = None if is_drained else arrival_s
-        self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
-        self._reader.buffer += data
-        self._handle_requests(now_s)
+            if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
+                self._is_closing = True
+                self.flush()
+            try:
+                data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
+            except BlockingIOError:
+                self._unread_since_s = None
+                return
+            except OSError:
+                self.close()
+                return
+            pool, previous_read_s = self._pool, self._read_at_s
+            loop, is_drained = pool.loop, len(data) < _READ_BYTES
+            if not data:
+                self._has_input_ended = self._is_closing = True
+                self.flush()
+            elif not is_drained or mask > _READY_MASK:
+                loop.rearm(self._socket.fileno())
+            if self._is_closing:
+                return
+            now_s = self._read_at_s = time.monotonic()
+            arrival_s = loop.unread_since_s
+            if ancillary:
+                arrival_s = pool.clock.convert_timestamp(ancillary[0][2], arrival_s, now_s)
+                # The mask lacks a FIN that came after the poll, or before the first read.
+                if (
+                    mask > _READY_MASK
+                    or now_s - loop.polled_at_s > _MASK_AGE_MAX_S
+                    or previous_read_s < 0.0
+                ):
+                    arrival_s = exclude_fin(self._socket, arrival_s, now_s)
+            if self._tls is not None:
+                data = self._decrypt_input(self._tls, data)
+                if self._is_closed:
+                    return
+                if self._tls.has_input_ended:  # the timestamp is that of the close_notify
+                    arrival_s = min(arrival_s, self._get_oldest_arrival(previous_read_s))
+            if is_drained and not self.replies and (request := self._reader.match_request(data)):
+                self._unread_since_s = None
+                reply = self._call_handler(request[0], request[1], arrival_s, now_s)
+                if type(reply) is bytes:
+                    self._send_plaintext(reply)
+                else:
+                    self.replies.append(reply)
+                return
+            # The kernel stamps only the newest bytes of a read. Pipelined requests before them get
+            # the earliest time at which they can have arrived.
+            oldest_arrival_s = self._get_oldest_arrival(previous_read_s)
+            self._unread_since_s = None if is_drained else arrival_s
+            self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
+            self._reader.buffer += data
+            self._handle_requests(now_s)
+        except Exception:  # as `_close_on_exception`, without its call
+            logger.exception("connection_failed")
+            self.close()
 
     def _get_oldest_arrival(self, previous_read_s: float) -> float:
         return self._unread_since_s or max(previous_read_s, self._pool.loop.unread_since_s)
 
     def send_reply(self, reply: PendingReply, content: bytes) -> bool:
         """Complete `reply`. Return False if it is part of a pipeline, which then needs `flush`."""
-        self.has_unsent_version = True
-        if len(self._replies) != 1 or self._replies[0] is not reply or self._is_closing:
+        self.has_unsent_version, replies = True, self.replies
+        if len(replies) != 1 or replies[0] is not reply or self._is_closing:
             reply.content = content
             return False
-        del self._replies[0]
-        self._send_plaintext(content)
+        replies.clear()
+        if self._tls is None:
+            self._send_output(content)
+        else:
+            self._send_plaintext(content)
         return True
 
     def get_reply_index(self) -> int:
         """Return the index of the reply to the request that is being handled."""
-        replies = self._replies
+        replies = self.replies
         if replies and replies[-1] is _JOB_PLACEHOLDER:
-            return self._flushed_count + len(replies) - 1
-        return self._flushed_count + len(replies)
+            return self.flushed_count + len(replies) - 1
+        return self.flushed_count + len(replies)
 
     def watch_reply(self, reply_index: int, on_sent: Callable[[float], None]) -> bool:
         """Return whether earlier replies delay this one. If so, `on_sent` gets its time."""
-        if is_delayed := reply_index > self._flushed_count and not self._is_closed:
+        if is_delayed := reply_index > self.flushed_count and not self._is_closed:
             self._sent_callbacks[reply_index] = on_sent
         return is_delayed
 
     def can_send_at_once(self, byte_count: int) -> bool:
         """Return whether the kernel will take this request's reply even if nobody reads it."""
-        if self._output or self._is_closed or self.get_reply_index() > self._flushed_count:
+        if self._output or self._is_closed or self.get_reply_index() > self.flushed_count:
             return False
         (queued_bytes,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
         # Up to half of the buffer is the kernel's own overhead.
@@ -201,14 +205,14 @@ class Connection:
     def delay_swap_for(self, reply: Reply) -> None:
         """Keep the served version, which the complete `reply` names, until `reply` is sent."""
         self.has_unsent_version = True
-        if self._replies and not self._is_closed:
+        if self.replies and not self._is_closed:
             self._versioned_reply_ids.add(id(reply))
             self._pool.swap_delaying_connections.add(self)
 
     @_close_on_exception
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
-        replies = self._replies
+        replies = self.replies
         contents = []
         for reply in replies:
             content = reply if isinstance(reply, bytes) else reply.content
@@ -221,7 +225,7 @@ class Connection:
                 self._pool.swap_delaying_connections.discard(self)
         if self._sent_callbacks:
             self._report_sent_replies(len(contents))
-        self._flushed_count += len(contents)
+        self.flushed_count += len(contents)
         del replies[: len(contents)]
         if self._is_closed:
             return
@@ -235,13 +239,13 @@ class Connection:
 
     def _report_sent_replies(self, reply_count: int) -> None:
         now_s = time.monotonic()
-        for index in range(self._flushed_count, self._flushed_count + reply_count):
+        for index in range(self.flushed_count, self.flushed_count + reply_count):
             if on_sent := self._sent_callbacks.pop(index, None):
                 on_sent(now_s)
 
     def refuse(self, error: HttpError) -> None:
         """Answer with `error` after the pending replies, and end the connection."""
-        self._replies.append(error.encode_reply())
+        self.replies.append(error.encode_reply())
         self._is_closing = self._is_refused = True
         self._transfer_started_at_s = math.inf  # a pending reply may take longer than a transfer
         self._discard_input()
@@ -254,7 +258,7 @@ class Connection:
 
     def get_replies(self) -> Sequence[Reply]:
         """Return the unsent replies to complete requests, in order."""
-        return self._replies[:-1] if self._is_refused else self._replies
+        return self.replies[:-1] if self._is_refused else self.replies
 
     def get_idle_order(self) -> tuple[float, float]:
         """Sort connections that were never used first, and then the least recently used."""
@@ -262,7 +266,7 @@ class Connection:
 
     def close_if_idle(self, since_s: float) -> bool:
         """Return whether the connection has had no request since `since_s`, and so was closed."""
-        if self._replies or self._output or self._is_paused or max(self.get_idle_order()) > since_s:
+        if self.replies or self._output or self._is_paused or max(self.get_idle_order()) > since_s:
             return False
         with contextlib.suppress(OSError):
             if self._socket.recv(1, socket.MSG_PEEK):
@@ -288,8 +292,8 @@ class Connection:
             self._is_closed = self._is_closing = self._is_paused = True
             self._pool.unsent_bytes -= len(self._output)
             self._output.clear()
-            self._report_sent_replies(len(self._replies))
-            self._replies.clear()
+            self._report_sent_replies(len(self.replies))
+            self.replies.clear()
             self._discard_input()
             self._pool.remove_connection(self, self._socket.fileno())
             self._socket.close()
@@ -309,7 +313,7 @@ class Connection:
     def _finish_job(self, reply: Reply) -> None:
         if self._is_closed:
             return
-        self._replies[self._replies.index(_JOB_PLACEHOLDER)] = reply
+        self.replies[self.replies.index(_JOB_PLACEHOLDER)] = reply
         self._is_closing |= not self._keeps_alive
         self._resume()
 
@@ -332,7 +336,7 @@ class Connection:
         return plaintext
 
     def _handle_requests(self, now_s: float) -> None:
-        reader, replies, slice_end_s = self._reader, self._replies, now_s + _TIME_SLICE_S
+        reader, replies, slice_end_s = self._reader, self.replies, now_s + _TIME_SLICE_S
         try:
             while not self._is_closing:
                 if request := reader.read_request():
@@ -371,7 +375,7 @@ class Connection:
             self._pool.waited_on_at_s = now_s
         if self._reader.needs_continue:
             self._reader.needs_continue = False
-            self._replies.append(CONTINUE_REPLY)
+            self.replies.append(CONTINUE_REPLY)
 
     @_close_on_exception
     def _resume(self) -> None:

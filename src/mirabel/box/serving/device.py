@@ -89,15 +89,18 @@ class Device:
 
         `decode_s` is the CPU time that its images and outputs are planned to add.
         """
-        row_count = sum([request.row_count for request in requests])
+        row_count, images_s = 0, 0.0
+        for request in requests:
+            row_count += request.row_count
+            if request.images is not None:
+                images_s += request.images.decode_s
         metered_s = self._start_meter(row_count, now_s)
-        images_s = sum([request.images.decode_s for request in requests if request.images])
         fraction = _REPLAY_COMPUTE_FRACTION_MAX if self.can_replay else 1.0
         if fraction * predicted_s + max(images_s, decode_s) <= _INLINE_COMPUTE_MAX_S:
-            self._completion = self._compute_batch(loaded, requests, now_s, metered_s)
+            self._completion = self._compute_batch(loaded, requests, now_s, metered_s, images_s)
         else:
-            compute = functools.partial(self._compute_batch, loaded, requests, now_s, metered_s)
-            self._future = self._worker.submit(compute)
+            arguments = (loaded, requests, now_s, metered_s, images_s)
+            self._future = self._worker.submit(functools.partial(self._compute_batch, *arguments))
 
     def get_completion_time(self) -> float:
         """Return when the running batch completes, or infinity if that is not yet known."""
@@ -129,22 +132,22 @@ class Device:
         requests: Sequence[Inference],
         started_at_s: float,
         metered_s: float | None,
+        images_s: float = 0.0,
     ) -> Completion:
         cpu_before_s, decode_s, decode_cpu_s = time.thread_time(), 0.0, 0.0
-        if any(request.images for request in requests):
+        if images_s:
             decode_images(loaded.model, requests)
             decode_s = time.monotonic() - started_at_s
             decode_cpu_s = time.thread_time() - cpu_before_s
         result = compute_batch(loaded, requests)
         cpu_s = time.thread_time() - cpu_before_s
-        now_s = time.monotonic()
         if metered_s is not None:
             self.can_replay = cpu_s <= _REPLAY_COMPUTE_FRACTION_MAX * metered_s
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
-            duration_s = max(metered_s, cpu_s)
-            decode_s = min(decode_cpu_s, duration_s - metered_s)
+            duration_s = metered_s if metered_s > cpu_s else cpu_s
+            decode_s = decode_cpu_s and min(decode_cpu_s, duration_s - metered_s)
             return Completion(result, duration_s, started_at_s + duration_s, decode_s)
-        compute_s = now_s - started_at_s
+        compute_s = time.monotonic() - started_at_s
         self._native_busy_s += compute_s
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
         duration_s = compute_s / (self._serving_share or 1.0)

@@ -51,6 +51,7 @@ class InferenceEngine:
         self.pending_count = 0
         self._device = device
         self._shared_state = shared_state
+        self._offered, self._backlog = shared_state.offered, shared_state.backlog
         self._deadline_s = deadline_s
         self._saturated_s = SATURATED_FRACTION * deadline_s
         self._pinned_count = 0
@@ -104,11 +105,13 @@ class InferenceEngine:
 
         The caller counts the refusal.
         """
-        if self.core and self.core.is_replaying and self._running is None:
-            self._run_device(self.core, now_s, arrival_s)
-        if not self.core:
+        if (core := self.core) is None:
             return None
-        return self.core.check_arrival(arrival_s, now_s) or self.core.check_overload(task_indices)
+        if arrival_s >= core.idle_until_s and self._running is None and core.is_replaying:
+            self._run_device(core, now_s, arrival_s)
+        if now_s - arrival_s <= core.unchecked_age_s:
+            return None
+        return core.check_arrival(arrival_s, now_s) or core.check_overload(task_indices)
 
     def check_decoding(self, arrival_s: float, now_s: float) -> str | None:
         """Refuse a request whose decoding has taken too long. The caller counts the refusal."""
@@ -121,31 +124,51 @@ class InferenceEngine:
     def submit(self, request: Inference, now_s: float, output_s: float = 0.0) -> str | None:
         """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
-        is_swapping = self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue())
-        if (reservation := self._reservation) and not reservation.started.is_set():
-            timeout_s = _RESERVATION_DEADLINE_COUNT * self._deadline_s
-            is_swapping = is_swapping or now_s - reservation.requested_at_s > timeout_s
-        if self.closed_reason or not core or is_swapping:
-            closed_reason = self.closed_reason or "no_model"
-            return self.count_refusal(closed_reason, task_indices, row_count)
-        decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
-        if decode_s and self._device.is_metered:  # the CPU decodes while that device works
-            decode_s = max(0.0, decode_s - row_count * core.latency.row_s)
-        decode_s += output_s * get_cpu_slowdown()
-        times_s = (request.arrival_s, request.deadline_s, now_s, decode_s)
-        if reason := core.submit(request, task_indices, row_count, *times_s, request.camera):
+        is_changing = self.closed_reason or self.next_loaded or self._reservation
+        if core is None or (is_changing and self._is_closed(now_s)):
+            return self.count_refusal(self.closed_reason or "no_model", task_indices, row_count)
+        decode_s = self._predict_decoding(core, request) if request.images else 0.0
+        if output_s:
+            decode_s += output_s * get_cpu_slowdown()
+        if reason := core.submit(
+            request,
+            task_indices,
+            row_count,
+            request.arrival_s,
+            request.deadline_s,
+            now_s,
+            decode_s,
+            request.camera,
+        ):
             return self.count_refusal(reason, task_indices, row_count)
-        self._pinned_count += request.is_pinned
+        if request.is_pinned:
+            self._pinned_count += 1
         self.pending_count += 1
         for task_index in task_indices:
-            self._shared_state.offered[task_index] += row_count
-            self._shared_state.backlog[task_index] += row_count
+            self._offered[task_index] += row_count
+            self._backlog[task_index] += row_count
         return None
+
+    def _is_closed(self, now_s: float) -> bool:
+        if self.closed_reason:
+            return True
+        if self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue()):
+            return True
+        if (reservation := self._reservation) and not reservation.started.is_set():
+            timeout_s = _RESERVATION_DEADLINE_COUNT * self._deadline_s
+            return now_s - reservation.requested_at_s > timeout_s
+        return False
+
+    def _predict_decoding(self, core: ServingCore[Inference], request: Inference) -> float:
+        decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
+        if self._device.is_metered:  # the CPU decodes while that device works
+            return max(0.0, decode_s - request.row_count * core.latency.row_s)
+        return decode_s
 
     def count_refusal(self, reason: str, task_indices: tuple[int, ...], row_count: int) -> str:
         """Count the demand. Call `record_sent_refusal` when the reply leaves."""
         for task_index in task_indices:
-            self._shared_state.offered[task_index] += row_count
+            self._offered[task_index] += row_count
         self.counters.refusals[reason] += 1
         return reason
 
@@ -182,18 +205,21 @@ class InferenceEngine:
         core.has_drift = bool(self._shared_state.has_drift[0])
         core.is_replaying = self._device.can_replay
         may_defer_input = may_defer_input and not job_count
-        completion_s = self._device.get_completion_time()
+        completion_s = math.inf if self._running is None else self._device.get_completion_time()
         return core.plan_wait(now_s, completion_s, may_defer_input and not core.is_saturated)
 
     def run_batches(self, now_s: float, until_s: float) -> None:
         """Answer the batches that have completed, and start those that are due before `until_s`."""
         if core := self.core:
             core.record_wake(now_s)
-            self._finish_batch(core, now_s)
+            if self._running is not None:
+                self._finish_batch(core, now_s)
             if (reservation := self._reservation) and not reservation.started.is_set():
                 core.reserve_device(reservation.duration_s, now_s)
-            self._run_device(core, now_s, until_s)
-            self._send_answers()
+            if until_s > -math.inf and self._running is None:
+                self._run_device(core, now_s, until_s)
+            if self._finished:
+                self._send_answers()
             if expired := core.expired:
                 core.expired = []
                 self.responder.send_late(expired)
@@ -277,9 +303,10 @@ class InferenceEngine:
         return bool(next_loaded and loaded and next_loaded.model is not loaded.model)
 
     def _remove_requests(self, requests: list[Inference]) -> None:
-        backlog = self._shared_state.backlog
+        backlog = self._backlog
         for request in requests:
             for task_index in request.task_indices:
                 backlog[task_index] -= request.row_count
-            self._pinned_count -= request.is_pinned
+        if self._pinned_count:
+            self._pinned_count -= sum([request.is_pinned for request in requests])
         self.pending_count -= len(requests)

@@ -37,6 +37,7 @@ class EventLoop:
         self.unread_since_s = self._emptied_at_s
         self.busy_since_s = self._emptied_at_s  # the end of the last wait
         self.polled_at_s = self._emptied_at_s  # the start of the last poll
+        self.delayed_until_s = 0.0  # 0 unless the last wait has delayed its input
         self._is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
         self._running_since_s = self._emptied_at_s
 
@@ -66,10 +67,14 @@ class EventLoop:
         self._was_stopped = True
         self.unread_since_s = self._previously_emptied_at_s
 
-    def wait(self, wake_at_s: float, defers_input: bool) -> None:
-        """Wait for `wake_at_s`, or for input unless `defers_input`."""
+    def wait(self, wake_at_s: float, defers_input: bool, read_delay_s: float = 0.0) -> None:
+        """Wait for `wake_at_s`, or for input unless `defers_input`.
+
+        Input that ends a wait is left unread for `read_delay_s`, until `delayed_until_s`.
+        """
+        self.delayed_until_s = 0.0
         if not self._events:
-            self._poll(-math.inf if self._deferred else wake_at_s, defers_input)
+            self._poll(-math.inf if self._deferred else wake_at_s, defers_input, read_delay_s)
         # SCHED_RR's own time slice is 100 ms, so a server with a backlog would make the other
         # servers on its core late.
         if self._is_real_time and time.monotonic() - self._running_since_s > 2 * _TIME_SLICE_S:
@@ -93,27 +98,35 @@ class EventLoop:
             if self._is_rearmed and not events:  # or each part of a body would wait for a batch
                 self._poll(-math.inf, False)
 
-    def _poll(self, wake_at_s: float, defers_input: bool) -> None:
+    def _poll(self, wake_at_s: float, defers_input: bool, read_delay_s: float = 0.0) -> None:
         before_s, self._is_rearmed, self._was_stopped = time.monotonic(), False, False
-        self.polled_at_s, timeout_s = before_s, max(0.0, wake_at_s - before_s)
-        if defers_input and timeout_s:
-            time.sleep(timeout_s)
+        self.polled_at_s, timeout_s = before_s, wake_at_s - before_s
+        if timeout_s <= 0.0:
             timeout_s = 0.0
-        events = self._epoll.poll(min(timeout_s, 3600.0), _EVENT_COUNT_MAX)
+        elif defers_input:
+            time.sleep(timeout_s)
+            self.polled_at_s, timeout_s = wake_at_s, 0.0
+        events = self._epoll.poll(timeout_s if timeout_s < 3600.0 else 3600.0, _EVENT_COUNT_MAX)
         now_s = time.monotonic()
         has_waited = now_s - before_s > _BLOCKED_POLL_S
-        if has_waited:
-            self._running_since_s = now_s
         was_stalled = self._was_stopped or now_s - before_s > timeout_s + _STALLED_POLL_S
-        if was_stalled and not events:  # an interrupted poll is not repeated after its timeout
-            events = self._epoll.poll(0.0, _EVENT_COUNT_MAX)
-        has_blocked = has_waited and timeout_s > 0 and not was_stalled
+        if was_stalled and timeout_s and not events:
+            events = self._epoll.poll(0.0, _EVENT_COUNT_MAX)  # an interrupted poll is not repeated
+        has_blocked = has_waited and timeout_s and not was_stalled
         self._previously_emptied_at_s = self._emptied_at_s
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
+        if read_delay_s and has_blocked and 0 < len(events) < _BACKLOG_EVENT_COUNT:
+            self.polled_at_s = self.delayed_until_s = now_s + read_delay_s
+            time.sleep(read_delay_s)
+            masks = dict(events)
+            masks.update(self._epoll.poll(0.0, _EVENT_COUNT_MAX))  # a new mask may have a hang-up
+            events, now_s = [*masks.items()], time.monotonic()
+        if has_waited:
+            self._running_since_s = now_s
         if len(events) < _EVENT_COUNT_MAX:
             self._emptied_at_s = now_s
             if has_waited:
                 self.busy_since_s = now_s
-        if events:
-            self._events.extend(events)
+        self._events.extend(events)
+        if self._events:
             self._on_events()

@@ -49,6 +49,7 @@ class HttpFrontend:
         )
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
         label_queue = LabelQueue(config, model, shared_state)
+        loop.register(label_queue.wake_descriptor, lambda _: None)  # `run_jobs` follows
         labels = LabelEndpoint(
             inference.get_tasks,
             inference.class_counts_min,

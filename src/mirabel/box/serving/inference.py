@@ -19,8 +19,9 @@ from mirabel.box.serving.jobs import Job, Reply, Steps
 from mirabel.box.serving.metrics import LATENCY_BOUNDS_S
 from mirabel.box.serving.outputs import ALL_TASKS, Layout, encode_provenance
 from mirabel.box.serving.protocol import (
-    DecodedRequest,
+    Request,
     RequestDecoder,
+    RequestKind,
     RequestTemplate,
     parse_request,
 )
@@ -34,6 +35,8 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.cameras import NAMED_CAMERA_COUNT_MAX
 
+_TEMPLATE_COUNT_MAX = 16  # for each head; a template names one camera
+_CAMERA_RECORD_INTERVAL_S = 0.25  # the resolution of the time of a camera's last request
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 _NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()
 _CAMERA_LIMIT_REPLY = HttpError(
@@ -50,7 +53,8 @@ class InferenceRoute(msgspec.Struct):
     model_name: str
     json_bytes: int | None
     version: str | None
-    template: RequestTemplate | None = None  # of its last request with a binary tensor
+    decoder: RequestDecoder | None = None  # of the model that `templates` are valid for
+    templates: list[RequestTemplate] = []  # of its last requests with a binary tensor, newest first
 
 
 # The last item is `arrival_s`.
@@ -88,12 +92,15 @@ class InferenceEndpoint:
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
         self._tasks: dict[int, TaskSpec] = {}
+        self._merged_model: Model | None = None  # the last whose tasks `_tasks` has taken
         # The fewest classes that each task has had, in version 1 or since the start.
         self.class_counts_min = {i: task.class_count for i, task in enumerate(model.spec.tasks)}
 
     def get_tasks(self) -> dict[int, TaskSpec]:
         """Return every task that was served since the start, with the most classes that it had."""
-        served = self.get_model().spec.tasks
+        if (model := self.get_model()) is self._merged_model:
+            return self._tasks
+        self._merged_model, served = model, model.spec.tasks
         names, later_indices = {task.name for task in served}, range(len(served), len(self._tasks))
         if any(self._tasks[index].name in names for index in later_indices):
             for index in later_indices:  # a restore has let that task move to a lower index
@@ -128,7 +135,7 @@ class InferenceEndpoint:
         arrival_s: float,
         now_s: float,
     ) -> Reply | Job:
-        engine, decoder = self._engine, self._decoders.get(route.model_name)
+        engine, decoder = self._engine, route.decoder
         if decoder is None or engine.loaded is None or decoder.model is not engine.loaded.model:
             names = (*self._model.spec.task_names, ALL_TASKS)
             if not engine.loaded and route.model_name not in names:
@@ -136,11 +143,16 @@ class InferenceEndpoint:
                 engine.count_refusal("no_model", (), 1)
                 return self._create_refusal("no_model", connection, arrival_s, ())
             decoder = self._get_decoder(route.model_name)
-        if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
+            if decoder is not route.decoder:
+                route.decoder, route.templates = decoder, []
+        reason = engine.check_arrival(decoder.task_indices, arrival_s, now_s)
+        for template in route.templates:
+            if match := template.match_body(body):
+                if reason:
+                    return self._refuse(reason, connection, arrival_s, template.kind.layout)
+                return self._submit(route, connection, template.kind, match, arrival_s, now_s)
+        if reason:
             return self._refuse_undecoded(reason, (route, connection, decoder, body, arrival_s))
-        template = route.template
-        if template and template.decoder is decoder and (request := template.match_body(body)):
-            return self._submit(route, connection, request, arrival_s, now_s)
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
         undecoded = (route, connection, decoder, body, arrival_s)
         check_deadline = functools.partial(self._check_arrival, undecoded)
@@ -156,27 +168,34 @@ class InferenceEndpoint:
         counters, (version, variant, _, _) = self._engine.counters, result.provenance
         plain_fields, token_fields = encode_provenance(*result.provenance)
         first_pair, answered, pipelines = 0, [], set()
+        all_labels, tokens, latency_counts = result.labels, self._tokens, counters.latency_counts
+        has_failures, has_unique_ids = NOT_FINITE in all_labels, self._has_unique_ids
         for exchange in exchanges:
-            request_id, tasks = exchange.id, exchange.task_indices
-            labels = result.labels[first_pair : first_pair + exchange.row_count * len(tasks)]
-            token = next(self._tokens)
+            request_id, layout, token = exchange.id, exchange.layout, next(tokens)
             fields = token_fields % token if request_id else plain_fields
-            answer = exchange.layout.encode_reply(request_id, fields, result, first_pair)
+            content = layout.encode_reply(request_id, fields, result, first_pair)
+            labels = all_labels[first_pair : (first_pair := first_pair + layout.pair_count)]
             if (now_s := time.monotonic()) > exchange.deadline_s:
                 content = LATE_REPLIES[self._engine.record_late_request(now_s)]
             elif exchange.error is not None:
                 content = _create_image_error(exchange.error).encode_reply()
-            elif NOT_FINITE in labels:
+            elif has_failures and NOT_FINITE in labels:
                 content = _NOT_FINITE_REPLY
             else:
-                content, latency_s = answer, now_s - exchange.arrival_s
-                counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
+                latency_s = now_s - exchange.arrival_s
+                latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
                 if request_id:
-                    is_unique, rows = self._has_unique_ids or is_uuid(request_id), exchange.inputs
                     answered.append(
                         AnsweredRequest(
-                            token, request_id, is_unique, tasks, rows, labels, version, variant
+                            token,
+                            request_id,
+                            has_unique_ids or is_uuid(request_id),
+                            layout.task_indices,
+                            exchange.inputs,
+                            labels,
+                            version,
+                            variant,
                         )
                     )
             if not exchange.connection.send_reply(exchange, content):
@@ -185,7 +204,6 @@ class InferenceEndpoint:
                 if now_s <= exchange.deadline_s:
                     on_sent = functools.partial(self._record_sent_answer, exchange.arrival_s)
                     exchange.connection.watch_reply(exchange.reply_index, on_sent)
-            first_pair += len(labels)
         for connection in pipelines:
             connection.flush()
         if answered:
@@ -210,6 +228,13 @@ class InferenceEndpoint:
             self.get_tasks()
         return decoder
 
+    def _refuse(
+        self, reason: str, connection: Connection, arrival_s: float, layout: Layout
+    ) -> bytes:
+        tasks, row_count = layout.task_indices, layout.row_count
+        self._engine.count_refusal(reason, tasks, row_count)
+        return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
+
     def _create_refusal(
         self,
         reason: str,
@@ -218,10 +243,12 @@ class InferenceEndpoint:
         task_indices: tuple[int, ...],
         row_count: int = 1,
     ) -> bytes:
-        record, request = self._engine.record_sent_refusal, (task_indices, row_count, arrival_s)
-        on_sent = functools.partial(record, *request, "pipeline")
-        if not connection.watch_reply(connection.get_reply_index(), on_sent):
-            record(*request, "refusal", time.monotonic())
+        record = self._engine.record_sent_refusal
+        if connection.replies:
+            on_sent = functools.partial(record, task_indices, row_count, arrival_s, "pipeline")
+            if connection.watch_reply(connection.get_reply_index(), on_sent):
+                return REFUSAL_REPLIES[reason]
+        record(task_indices, row_count, arrival_s, "refusal", time.monotonic())
         return REFUSAL_REPLIES[reason]
 
     def _record_sent_answer(self, arrival_s: float, now_s: float) -> None:
@@ -278,13 +305,19 @@ class InferenceEndpoint:
             if camera is not None:
                 cameras.record_failure(camera, arrival_s)
             raise
-        is_small = json_bytes < len(body) <= 8 * JSON_STEP_BYTES
-        if images is None and is_small and not route.head.is_compressed:
-            route.template = decoder.create_template(request, bytes(body[:json_bytes]), len(body))
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
-        decoded = (layout, request.id or "", request.timeout_s, request.camera_name, inputs, images)
-        return self._submit(route, connection, decoded, arrival_s, time.monotonic())
+        kind = self._describe_request(request, layout)
+        is_plain = images is None and not route.head.is_compressed and decoder is route.decoder
+        if is_plain and json_bytes < len(body) <= 8 * JSON_STEP_BYTES:
+            text = bytes(body[:json_bytes])
+            if template := decoder.create_template(kind, request, text, len(body)):
+                route.templates = [template, *route.templates[: _TEMPLATE_COUNT_MAX - 1]]
+        content, now_s = (request.id or "", inputs), time.monotonic()
+        return self._submit(route, connection, kind, content, arrival_s, now_s, images)
+
+    def _describe_request(self, request: Request, layout: Layout) -> RequestKind:
+        return RequestKind(layout, min(request.timeout_s, self._deadline_s), request.camera_name)
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape, self._model.spec.get_fourth_channel())
@@ -301,38 +334,43 @@ class InferenceEndpoint:
         self,
         route: InferenceRoute,
         connection: Connection,
-        request: DecodedRequest,
+        kind: RequestKind,
+        content: tuple[str, Body],
         arrival_s: float,
         now_s: float,
+        images: EncodedImages | None = None,
     ) -> Reply:
-        if route.version is not None and not self._engine.closed_reason:
+        """Admit or refuse a valid request. `content` is its id and its rows."""
+        engine, layout, is_pinned = self._engine, kind.layout, route.version is not None
+        if route.version is not None and not engine.closed_reason:
             self.check_version(route.version)
-        layout, request_id, timeout_s, camera_name, inputs, images = request
-        camera = self._engine.cameras.record_request(camera_name, layout.task_indices, arrival_s)
-        if camera is None:
-            return _CAMERA_LIMIT_REPLY
+        if arrival_s - kind.recorded_at_s > _CAMERA_RECORD_INTERVAL_S:
+            camera = engine.cameras.record_request(kind.camera_name, layout.task_indices, arrival_s)
+            if camera is None:
+                return _CAMERA_LIMIT_REPLY
+            kind.camera, kind.recorded_at_s = camera, arrival_s
+        if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):
+            return self._refuse("no_model", connection, arrival_s, layout)
         exchange = _Exchange(
             layout.task_indices,
             layout.row_count,
             arrival_s,
-            arrival_s + (timeout_s if timeout_s < self._deadline_s else self._deadline_s),
-            inputs,
-            route.version is not None,
+            arrival_s + kind.timeout_s,
+            content[1],
+            is_pinned,
             images,
             None,
             layout.needs_probabilities,
-            camera,
+            kind.camera,
             connection,
-            connection.get_reply_index(),
-            request_id,
+            connection.get_reply_index() if connection.replies else connection.flushed_count,
+            content[0],
             layout,
         )
-        engine, demand = self._engine, (layout.task_indices, layout.row_count)
-        if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):
-            reason: str | None = engine.count_refusal("no_model", *demand)
-        else:
-            reason = engine.submit(exchange, now_s, layout.output_s)
-        return self._create_refusal(reason, connection, arrival_s, *demand) if reason else exchange
+        if reason := engine.submit(exchange, now_s, layout.output_s):
+            tasks, row_count = layout.task_indices, layout.row_count
+            return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
+        return exchange
 
 
 def _create_image_error(message: str) -> HttpError:

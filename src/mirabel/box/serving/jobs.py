@@ -105,7 +105,6 @@ class JobRunner:
     def run_jobs(self) -> float:
         """Give each queue one time slice. Return when to call this again."""
         if not self.job_count:
-            self.has_backlog = False
             return math.inf
         now_s = time.monotonic()
         earned_s = _LARGE_JOB_FRACTION_MAX * (now_s - self._credited_at_s)
@@ -177,6 +176,7 @@ class JobRunner:
     def _finish_job(self, job: Job, on_done: Callable[[Reply], None], reply: Reply) -> None:
         self.byte_count -= job.byte_count
         self.job_count -= 1
+        self.has_backlog &= bool(self.job_count)
         on_done(reply)
 
 

@@ -1,29 +1,29 @@
 """Append labels to the label log in a thread. Labels that arrive together share one fsync."""
 
-import functools
+import contextlib
+import os
+import queue
+import threading
 import time
 import zlib
 from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future
-from dataclasses import dataclass
 from typing import Literal
 
-import numpy as np
+import msgspec
 
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
-from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import (
     SEGMENT_COUNT,
     LabelLogReader,
     LabelLogWriter,
-    LabelRecord,
     LogPosition,
+    RowFields,
+    pack_record,
 )
 from mirabel.box.storage.label_tokens import hash_id
-from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 
@@ -40,8 +40,7 @@ _RECORD_ROW_COUNT_MAX = 256
 WriteState = Literal["waiting", "stored", "duplicate", "failed", "uncertain"]
 
 
-@dataclass(slots=True)
-class LabelWrite:
+class LabelWrite(msgspec.Struct, gc=False, eq=False):
     """The rows of one label. They are stored together or not at all."""
 
     request_id: str  # empty if the label named a token
@@ -84,7 +83,12 @@ class LabelQueue:
         )
         self._writes: deque[LabelWrite] = deque()  # those of the running append come first
         self._row_count = 0
-        self._append: Future[list[WriteState]] | None = None
+        # Each append ends with an edge on it. The count cannot overflow, so nothing reads it.
+        self.wake_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._is_appending = False
+        # An executor's futures and locks would take longer than the write and the fsync.
+        self._groups = queue.SimpleQueue[list[LabelWrite]]()
+        self._result: list[WriteState] | Exception | None = None  # set by the thread
         self.log_end = LogPosition(0, 0)  # of the writes that `poll_writes` has returned
         flushes = shared_state.list_label_flushes()
         segment_number_min = flushes[-1].end.segment_number if flushes else 1
@@ -94,8 +98,7 @@ class LabelQueue:
         self._reader = LabelLogReader(config.data_dir)
         self._earlier_keys: dict[int, int] = {}  # with their segments' numbers
         self._durable_keys: dict[int, set[int]] = {}  # of the segments that were needed, by number
-        self._worker = BackgroundWorker(shared_state.announcement_descriptor)
-        self._worker.submit(self._read_keys)
+        threading.Thread(target=self._append_groups, name="labels", daemon=True).start()
 
     @property
     def is_busy(self) -> bool:
@@ -115,13 +118,15 @@ class LabelQueue:
     def poll_writes(self) -> list[LabelWrite]:
         """Return the writes that have just ended, and start the next append."""
         ended = []
-        if self._append is not None and self._append.done():
-            for state in self._append.result():
+        if (result := self._result) is not None:
+            if isinstance(result, Exception):
+                raise result
+            for state in result:
                 ended.append(write := self._writes.popleft())
                 write.state = state
                 self._row_count -= write.row_count
-            self._append, self.log_end = None, self._log.end
-        if self._append is None and self._writes:
+            self._result, self._is_appending, self.log_end = None, False, self._log.end
+        if self._writes and not self._is_appending:
             writes: list[LabelWrite] = []
             row_count = 0
             for write in self._writes:
@@ -129,8 +134,19 @@ class LabelQueue:
                 if writes and row_count > self._record_row_count_max:
                     break
                 writes.append(write)
-            self._append = self._worker.submit(functools.partial(self._append_labels, writes))
+            self._is_appending = True
+            self._groups.put(writes)
         return ended
+
+    def _append_groups(self) -> None:
+        with contextlib.suppress(Exception):  # unreadable keys cost only the detection of repeats
+            self._read_keys()
+        while True:
+            try:
+                self._result = self._append_labels(self._groups.get())
+            except Exception as error:
+                self._result = error
+            os.eventfd_write(self.wake_descriptor, 1)
 
     def _read_keys(self) -> None:
         """A frame that is sent again, or was stored before a crash, lacks the mark of its label."""
@@ -151,33 +167,28 @@ class LabelQueue:
         return "duplicate" if key in self._durable_keys[number] else None
 
     def _append_labels(self, writes: Sequence[LabelWrite]) -> list[WriteState]:
-        new_writes, new_keys, earlier_states = [], [], []
+        rows: list[RowFields] = []
+        inputs, new_keys, earlier_states = [], [], []
         for write in writes:
-            keys = write.compute_keys()
-            earlier_states.append(next(filter(None, map(self._find_earlier_state, keys)), None))
-            if earlier_states[-1] is None:
-                new_writes.append(write)
+            keys, earlier_state = write.compute_keys(), None
+            if self._earlier_keys:
+                earlier_state = next(filter(None, map(self._find_earlier_state, keys)), None)
+            earlier_states.append(earlier_state)
+            if earlier_state is None:
+                inputs.append(write.inputs)
                 new_keys += keys
+                for row, label in enumerate(write.labels):
+                    is_wrong = write.is_wrong[row]
+                    rows.append((write.task_index, label, write.version, is_wrong, write.variant))
         state: WriteState = "stored"
-        if new_writes:
-            examples = self._build_examples(new_writes)
+        if rows:
+            row_type = (self._model.input_dtype, self._model.spec.input_shape)
+            body = pack_record(time.time(), rows, b"".join(inputs), new_keys, *row_type)
             try:
-                self._log.append_record(LabelRecord(time.time(), examples, new_keys))
+                self._log.append_body(body)
             except OSError as error:
                 self._failures.record_failure(error)
                 state = "uncertain" if self._log.has_unconfirmed_record else "failed"
             else:
                 self._failures.record_success()
         return [earlier_state or state for earlier_state in earlier_states]
-
-    def _build_examples(self, writes: Sequence[LabelWrite]) -> Examples:
-        row_counts = [write.row_count for write in writes]
-        inputs = np.frombuffer(b"".join(w.inputs for w in writes), self._model.input_dtype)
-        return Examples(
-            inputs=inputs.reshape(-1, *self._model.spec.input_shape),
-            task_indices=np.array([w.task_index for w in writes], np.int64).repeat(row_counts),
-            labels=np.array([label for w in writes for label in w.labels], np.int64),
-            is_wrong=np.array([is_wrong for w in writes for is_wrong in w.is_wrong], np.bool),
-            versions=np.array([w.version for w in writes], np.int64).repeat(row_counts),
-            variants=np.array([w.variant for w in writes], np.int8).repeat(row_counts),
-        )

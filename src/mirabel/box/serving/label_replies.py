@@ -5,8 +5,8 @@ with a timeout as soon as it delays the reply to another kind of request.
 """
 
 import math
-from collections import Counter, deque
-from dataclasses import dataclass, field
+
+import msgspec
 
 from mirabel.box.serving.batches import Inference
 from mirabel.box.serving.connection import Connection
@@ -21,25 +21,27 @@ TIMEOUT_REPLY = HttpError(
 # scheduler's safety margin, so a batch that starts meanwhile cannot make the reply late.
 _PIPELINE_DELAY_MAX_S = 0.01
 _PIPELINE_DELAY_FRACTION_MAX = 1 / 15  # of the delayed request's timeout
+_NO_COUNTS = {"accepted": 0, "unknown": 0, "ambiguous": 0, "dropped": 0}
 
 
-@dataclass(slots=True, eq=False)
-class LabelReply:
+class LabelReply(msgspec.Struct, gc=False, eq=False):
     connection: Connection
     arrival_s: float
     content: bytes | None = None
-    counts: Counter[str] = field(default_factory=Counter)  # of the entries that have no write
+    # Of the entries that have no write.
+    counts: dict[str, int] = msgspec.field(default_factory=_NO_COUNTS.copy)
     # Each write, with the number of the body's entries that name it.
-    writes: list[tuple[LabelWrite, int]] = field(default_factory=list)
+    writes: list[tuple[LabelWrite, int]] = []
     # Writes of another label for the same answer, likewise.
-    conflicting_writes: list[tuple[LabelWrite, int]] = field(default_factory=list)
-    waiting_writes: deque[LabelWrite] = field(default_factory=deque)
+    conflicting_writes: list[tuple[LabelWrite, int]] = []
+    waiting_writes: list[LabelWrite] = []
+    ended_count: int = 0  # of `waiting_writes`, which end in order
     timeout_at_s: float = math.inf
 
 
 class LabelReplies:
     def __init__(self) -> None:
-        self._incomplete_counts: Counter[Connection] = Counter()
+        self._incomplete_counts: dict[Connection, int] = {}
         self._unflushed: set[Connection] = set()
 
     @property
@@ -47,7 +49,7 @@ class LabelReplies:
         return bool(self._incomplete_counts or self._unflushed)
 
     def create_reply(self, connection: Connection, arrival_s: float) -> LabelReply:
-        self._incomplete_counts[connection] += 1
+        self._incomplete_counts[connection] = self._incomplete_counts.get(connection, 0) + 1
         return LabelReply(connection, arrival_s)
 
     def complete_reply(self, reply: LabelReply, content: bytes) -> None:
@@ -62,7 +64,7 @@ class LabelReplies:
     def send_replies(self, now_s: float, is_swapping: bool) -> float:
         """Send what is complete or delays another reply. Return when to call this again."""
         wake_at_s = math.inf
-        for connection in [c for c in self._incomplete_counts if len(c.get_replies()) > 1]:
+        for connection in [c for c in self._incomplete_counts if len(c.replies) > 1]:
             expired_by_s = math.inf if is_swapping else now_s
             wake_at_s = min(wake_at_s, self._unblock_pipeline(connection, expired_by_s))
         while self._unflushed:

@@ -42,16 +42,17 @@ class LabelRequests:
         self._awaited: Future[Any] | None = None  # by the job, from the stored frames
         self._awaited_until_s = math.inf
         self._writing: deque[LabelReply] = deque()
-
-    @property
-    def is_busy(self) -> bool:
-        has_requests = bool(self._queued or self._timed_out)
-        return self._replies.is_busy or self.endpoint.is_writing or has_requests
+        self.is_busy = False  # `poll_requests` has something to do or to wait for
 
     def handle_request(
         self, head: RequestHead, connection: Connection, body: Body, arrival_s: float, now_s: float
     ) -> LabelReply:
-        reply = self._replies.create_reply(connection, arrival_s)
+        reply, self.is_busy = self._replies.create_reply(connection, arrival_s), True
+        if not (self._matching or self._queued or self._timed_out) and (
+            self.endpoint.apply_recent_labels(head, body, reply)
+        ):
+            self._await_writes(reply, now_s)
+            return reply
         # The factor makes large bodies leave room for smaller ones.
         queued_bytes_max = self._bytes_max - 8 * len(body)
         while self._timed_out and self._queued_bytes > queued_bytes_max:
@@ -70,11 +71,15 @@ class LabelRequests:
         """Send the replies that are due. Return when to call this again."""
         if not self.is_busy:
             return math.inf
-        self._start_jobs()
+        if self._queued or self._timed_out:
+            self._start_jobs()
         self.endpoint.poll_writes()
         now_s = time.monotonic()
         wake_at_s = min(self._expire_unmatched(now_s), self._finish_writing(now_s))
-        return min(wake_at_s, self._replies.send_replies(now_s, is_swapping))
+        wake_at_s = min(wake_at_s, self._replies.send_replies(now_s, is_swapping))
+        has_requests = bool(self._matching or self._queued or self._timed_out)
+        self.is_busy = has_requests or self._replies.is_busy or self.endpoint.is_writing
+        return wake_at_s
 
     def _release_request(self, request: _Request) -> None:
         self._queued_bytes -= len(request.body) + _REQUEST_OVERHEAD_BYTES
@@ -111,7 +116,9 @@ class LabelRequests:
             self._replies.complete_reply(reply, result)
             return
         self.endpoint.poll_writes()
-        now_s = time.monotonic()
+        self._await_writes(reply, time.monotonic())
+
+    def _await_writes(self, reply: LabelReply, now_s: float) -> None:
         reply.timeout_at_s = now_s + DISK_TIMEOUT_S
         if not self._try_complete(reply, now_s):
             self._writing.append(reply)
@@ -146,10 +153,11 @@ class LabelRequests:
         return self._writing[0].timeout_at_s if self._writing else math.inf
 
     def _try_complete(self, reply: LabelReply, now_s: float) -> bool:
-        while reply.waiting_writes and reply.waiting_writes[0].state != "waiting":
-            reply.waiting_writes.popleft()
+        writes = reply.waiting_writes
+        while reply.ended_count < len(writes) and writes[reply.ended_count].state != "waiting":
+            reply.ended_count += 1
             reply.timeout_at_s = now_s + DISK_TIMEOUT_S
-        if reply.content is None and not reply.waiting_writes:
+        if reply.content is None and reply.ended_count == len(writes):
             self._replies.complete_reply(reply, self.endpoint.report_labels(reply))
         elif now_s >= reply.timeout_at_s:
             self._replies.complete_reply(reply, TIMEOUT_REPLY)

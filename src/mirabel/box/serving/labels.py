@@ -1,5 +1,6 @@
 """The `/v1/labels` route: match each label to its answer, and store the example for training."""
 
+import functools
 import reprlib
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -27,6 +28,7 @@ from mirabel.box.storage.recent_answers import (
 from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # labels per search of the stored frames
+_RECENT_BODY_BYTES_MAX = 4096  # about 50 labels, which are applied without a job
 _STEP_LABEL_COUNT = 32  # labels per step of a job, where each takes about a microsecond
 # After a timeout, the repeat of a stored label is `accepted` for so many labels, then `unknown`.
 _UNREPORTED_COUNT_MAX = 16_384
@@ -107,15 +109,56 @@ class LabelEndpoint:
             unstored_count = store.skipped_count + self._frames.overflow_count
             yield "unstored_requests", "Requests whose frames were not kept.", unstored_count
 
+    def apply_recent_labels(self, head: RequestHead, body: Body, reply: LabelReply) -> bool:
+        """As `apply_labels`, for a small body of first labels for distinct answers in memory.
+
+        Return False, having changed nothing, if any entry needs more than that.
+        """
+        if head.is_compressed or len(body) > _RECENT_BODY_BYTES_MAX:
+            return False
+        self._forget_writes()
+        tasks, matches = self._get_tasks(), {}
+        try:
+            for entry in decode_json(_REQUEST_DECODER, body, "labels").labels:
+                if entry.token is not None:
+                    answers = self._answers.find_by_token(entry.token.encode())
+                else:  # only unique ids are indexed, but a stored frame may have this one too
+                    answers = [] if self._frames else self._answers.find_by_id(entry.id)
+                if len(answers) != 1:
+                    return False
+                answer, indices = answers[0], answers[0].task_indices
+                if entry.task is not None:
+                    indices = tuple(
+                        [i for i in indices if i in tasks and tasks[i].name == entry.task]
+                    )
+                if len(indices) != 1 or (task_index := indices[0]) not in tasks:
+                    return False
+                key = (hash_token(answer.token), task_index)
+                if key in self._writes or key in matches or answer.labelled_tasks >> task_index & 1:
+                    return False
+                request_id = entry.id if entry.token is None else ""
+                if request_id and (hash_id(request_id), task_index) in self._writes:
+                    return False
+                count_min = self._class_counts_min.get(task_index)
+                labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
+                matches[key] = (request_id, answer, labels)
+        except HttpError:
+            return False
+        for key, (request_id, answer, labels) in matches.items():
+            rows = (answer.inputs, answer.get_answers(key[1]))
+            if write := self._start_write(key, request_id, answer, labels, rows):
+                reply.writes.append((write, 1))
+                reply.waiting_writes.append(write)
+            else:
+                reply.counts["dropped"] += 1
+        return True
+
     def apply_labels(self, head: RequestHead, body: Body, reply: LabelReply) -> Steps[LabelReply]:
         """Fill in the counts and the writes of `reply`. Only one call may be in progress.
 
         It checks every label before it applies any, so that an error leaves nothing half done.
         """
-        while self._reported_keys:
-            self._writes.pop(self._reported_keys.pop(), None)
-        while len(self._writes) > 2 * _UNREPORTED_COUNT_MAX:
-            self._writes.popitem(last=False)
+        self._forget_writes()
         body = yield from decompress_body(head, body)
         yield predict_scan_duration(len(body))
         entries = decode_json(_REQUEST_DECODER, body, "labels").labels
@@ -184,7 +227,9 @@ class LabelEndpoint:
 
     def poll_writes(self) -> None:
         """Count the labels that have reached the disk, and mark their answers."""
-        marks, writes = [], self._queue.poll_writes()
+        if not (writes := self._queue.poll_writes()):
+            return
+        marks, has_stored = [], False
         for write in writes:
             inputs, write.inputs = write.inputs, b""
             answer = self._unmarked_answers.pop((write.token_hash, write.task_index))
@@ -197,7 +242,8 @@ class LabelEndpoint:
             if self._frames:
                 id_hash = _get_id_hash(answer)
                 marks.append(Record(id_hash, write.task_index, token_hash=write.token_hash))
-            row_bytes = len(inputs) // write.row_count
+            has_stored = has_stored or write.state == "stored"
+            row_bytes = len(inputs) // len(write.labels)
             for row, label in enumerate(write.labels if write.state == "stored" else ()):
                 self._shared_state.record_label(
                     inputs[row * row_bytes : (row + 1) * row_bytes],
@@ -207,14 +253,14 @@ class LabelEndpoint:
                     write.version,
                     write.variant,
                 )
-        if any(write.state == "stored" for write in writes):
+        if has_stored:
             self._shared_state.set_label_log_end(self._queue.log_end)
         if self._frames and marks:
             self._frames.mark_labelled(marks)
 
     def report_labels(self, reply: LabelReply) -> bytes:
         """Return the content of `reply`, all of whose writes have ended."""
-        if any(write.state == "uncertain" for write, _ in reply.writes):
+        if "uncertain" in [write.state for write, _ in reply.writes]:
             return TIMEOUT_REPLY
         counts = reply.counts
         for write, entry_count in reply.writes + reply.conflicting_writes:
@@ -229,7 +275,13 @@ class LabelEndpoint:
                 counts["unknown"] -= 1
         for name, count in counts.items():
             self.counts[name] += count
-        return encode_reply({"accepted": 0, "unknown": 0, **+counts})
+        return _encode_counts(*counts.values())
+
+    def _forget_writes(self) -> None:
+        while self._reported_keys:
+            self._writes.pop(self._reported_keys.pop(), None)
+        while len(self._writes) > 2 * _UNREPORTED_COUNT_MAX:
+            self._writes.popitem(last=False)
 
     def _check_reference(self, entry: _Label, entry_count: int) -> None:
         """Raise unless `entry` can name only one frame. The body has `entry_count` entries."""
@@ -322,19 +374,32 @@ class LabelEndpoint:
         """Return the write that decides how the label is counted, or how it is counted."""
         if isinstance(answer, LabelWrite):
             return answer
-        token_hash, task_index = key
-        if isinstance(rows := (yield from self._read_rows(answer, task_index)), str):
+        if isinstance(rows := (yield from self._read_rows(answer, key[1])), str):
             return rows
-        inputs, answers = rows
+        return self._start_write(key, request_id, answer, labels, rows) or "dropped"
+
+    def _start_write(
+        self, key: _WriteKey, request_id: str, answer: _Answer, labels: list[int], rows: _Rows
+    ) -> LabelWrite | None:
+        """Return None if the queue is full."""
+        (token_hash, task_index), (inputs, answers) = key, rows
         is_wrong = list(map(self._get_tasks()[task_index].is_wrong, answers, labels))
         source = answer.record if isinstance(answer, StoredAnswer) else answer
         provenance = (source.version, source.variant, token_hash)
         write = LabelWrite(request_id, task_index, inputs, labels, is_wrong, *provenance)
         if not self._queue.add_write(write):
-            return "dropped"
-        self._writes.update(dict.fromkeys(_list_write_keys(write), write))
+            return None
+        for write_key in _list_write_keys(write):
+            self._writes[write_key] = write
         self._unmarked_answers[key] = answer
         return write
+
+
+@functools.lru_cache(maxsize=64)
+def _encode_counts(accepted: int, unknown: int, ambiguous: int, dropped: int) -> bytes:
+    rare_counts = {"ambiguous": ambiguous, "dropped": dropped}
+    nonzero_counts = {name: count for name, count in rare_counts.items() if count}
+    return encode_reply({"accepted": accepted, "unknown": unknown, **nonzero_counts})
 
 
 def _get_token_hash(answer: _Answer | LabelWrite) -> int:
@@ -348,8 +413,8 @@ def _get_id_hash(answer: _Answer) -> int:
 
 
 def _list_write_keys(write: LabelWrite) -> list[_WriteKey]:
-    hashes = [write.token_hash, *([hash_id(write.request_id)] if write.request_id else [])]
-    return [(value, write.task_index) for value in hashes]
+    key = (write.token_hash, write.task_index)
+    return [key, (hash_id(write.request_id), write.task_index)] if write.request_id else [key]
 
 
 def _encode_labels(

@@ -20,6 +20,7 @@ _ELEMENT_BYTES = {"BOOL": 1, "INT64": 8, "FP32": 4}
 # Upper fits, on the reference CPU, of a (row, task) pair; of each of its logits, padded to
 # the largest task; of each weight of the heads; and of each number in a JSON reply.
 _PAIR_S, _LOGIT_S, _HEAD_WEIGHT_S, _JSON_ELEMENT_S = 1e-6, 4e-8, 6e-11, 1.6e-7
+_OUTPUT_MIN_S = 1e-5  # less is part of every request's cost, and so of the measured speed
 # A JSON number with its comma; a reply's head, provenance and escaped id.
 _JSON_ELEMENT_BYTES_MAX, _ENVELOPE_BYTES_MAX = 26, 8192
 _encode_json = msgspec.json.Encoder().encode
@@ -85,6 +86,7 @@ class Layout:
         """`outputs` tells whether each is binary."""
         self.row_count = row_count
         self.task_indices = tuple(sorted({output.task_index for output in outputs}))
+        self.pair_count = row_count * len(self.task_indices)
         self.needs_probabilities = not all(
             output.is_classifier and output.datatype == "INT64" for output in outputs
         )
@@ -103,9 +105,18 @@ class Layout:
             binary = {"parameters": {"binary_data_size": byte_count}}
             data = binary if is_binary else {"data": _FIELD}
             tensors.append(output.describe_tensor(row_count) | data)
+        if self.output_s < _OUTPUT_MIN_S:
+            self.output_s = 0.0
         document = {"model_name": model_name, "model_version": _FIELD, "id": _FIELD}
         # Every second part is a field: the provenance, the id, and each output that is JSON.
         self._parts = re.split(b"(\0)", _encode_json(document | {"outputs": tensors}))
+        # If the reply is JSON with one class for each task, in their order, this is its text. It
+        # takes the provenance, the id and the classes.
+        self.class_format = b""
+        if self._outputs == [("INT64", index, 1, False) for index in range(len(outputs))]:
+            parts = [part.replace(b"%", b"%%") for part in self._parts]
+            parts[1::2] = [b"%b", b"%b", *[b"[%d]"] * len(outputs)]
+            self.class_format = b"".join(parts) if row_count == 1 else b""
         element_count = row_count * sum(column_count for _, _, column_count, _ in self._outputs)
         self.reply_bytes_max = _ENVELOPE_BYTES_MAX + sum(map(len, self._parts))
         self.reply_bytes_max += _JSON_ELEMENT_BYTES_MAX * element_count
@@ -113,6 +124,10 @@ class Layout:
     def encode_reply(
         self, request_id: str, provenance: bytes, result: BatchResult, first_pair: int
     ) -> bytes:
+        if self.class_format:
+            labels = result.labels[first_pair : first_pair + self.pair_count]
+            text = self.class_format % (provenance, _encode_json(request_id), *labels)
+            return _encode_head(len(text), 0) + text
         parts, binary, index = self._parts.copy(), b"", 5
         parts[1], parts[3] = provenance, _encode_json(request_id)
         for datatype, offset, column_count, is_binary in self._outputs:

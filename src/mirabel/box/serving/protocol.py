@@ -2,11 +2,11 @@
 
 import math
 import reprlib
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
+import numpy as np
 
-from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.http import Body, HttpError
 from mirabel.box.serving.inputs import (
     JSON_STEP_BYTES,
@@ -28,9 +28,6 @@ from mirabel.learning.variants.cameras import CAMERA_NAME_LENGTH_MAX
 JSON_LENGTH_HEADER = b"inference-header-content-length"
 ENCODED_INPUT = "encoded_image"
 RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
-# The layout, the id, the timeout in seconds, the camera's name or "", and either the rows or the
-# files that hold them.
-DecodedRequest = tuple[Layout, str, float, str, Body, EncodedImages | None]
 _CameraName = Annotated[
     str, msgspec.Meta(max_length=CAMERA_NAME_LENGTH_MAX, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")
 ]
@@ -121,35 +118,43 @@ def parse_request(text: memoryview) -> Steps[Request]:
     return request
 
 
-class RequestTemplate(msgspec.Struct, gc=False):
-    """A valid request with a binary tensor. A client's next one differs only in its id and rows."""
+class RequestKind(msgspec.Struct, gc=False):
+    """Everything that a valid request states, but for its id and its rows."""
 
-    decoder: "RequestDecoder"
-    prefix: bytes  # the JSON before the id, or all of it
-    suffix: bytes
-    id_end: int
-    body_bytes: int
     layout: Layout
     timeout_s: float
     camera_name: str
+    camera: int = 0  # its index, once `recorded_at_s` is set
+    recorded_at_s: float = -math.inf  # when the cameras' table last heard of such a request
 
-    def match_body(self, body: Body) -> DecodedRequest | None:
-        """Return None unless `body` is such a request, and is valid."""
-        prefix, suffix, id_end = self.prefix, self.suffix, self.id_end
-        id_start, json_end = len(prefix), id_end + len(suffix)
-        if len(body) != self.body_bytes or body[:id_start] != prefix:
+
+class RequestTemplate(msgspec.Struct, gc=False):
+    """A valid request with a binary tensor. A client's next one differs only in its id and rows."""
+
+    kind: RequestKind
+    prefix: bytes  # the JSON before the id, or all of it
+    suffix: bytes
+    id_start: int
+    id_end: int
+    json_bytes: int
+    body_bytes: int
+    float_dtype: np.dtype[Any] | None  # None if any bytes are valid rows
+
+    def match_body(self, body: Body) -> tuple[str, Body] | None:
+        """Return the id and the rows, or None unless `body` is such a request, and is valid."""
+        if not (
+            len(body) == self.body_bytes
+            and body.startswith(self.suffix, self.id_end)
+            and body.startswith(self.prefix)
+        ):
             return None
+        inputs, id_text = body[self.json_bytes :], body[self.id_start : self.id_end]
         try:
-            request_id = _decode_id(body[id_start:id_end]) if id_start < id_end else ""
-        except ValueError:
+            if self.float_dtype is not None:
+                inputs = check_finite(inputs, self.float_dtype)
+            return _decode_id(id_text) if id_text else "", inputs
+        except (ValueError, HttpError):
             return None
-        if body[id_end:json_end] != suffix:
-            return None
-        try:
-            inputs = check_finite(body[json_end:], self.decoder.model.input_dtype)
-        except HttpError:
-            return None
-        return self.layout, request_id, self.timeout_s, self.camera_name, inputs, None
 
 
 class RequestDecoder:
@@ -183,15 +188,18 @@ class RequestDecoder:
             )
         return layout
 
-    def create_template(self, request: Request, text: bytes, size: int) -> RequestTemplate | None:
+    def create_template(
+        self, kind: RequestKind, request: Request, text: bytes, size: int
+    ) -> RequestTemplate | None:
         """`text` is the JSON of a body of `size` bytes. Return None if the id cannot be located."""
         token = b"" if request.id is None else b'"%b"' % request.id.encode()
         start = text.rfind(token)
         if len(text) > JSON_STEP_BYTES or b"\\" in text or (token and text.find(token) != start):
             return None
-        end, layout = start + len(token), self.get_layout(request)
-        parameters = (request.timeout_s, request.camera_name)
-        return RequestTemplate(self, text[:start], text[end:], end, size, layout, *parameters)
+        end, dtype = start + len(token), self.model.input_dtype
+        float_dtype = dtype if dtype.kind == "f" else None
+        offsets = (start, end, len(text), size)
+        return RequestTemplate(kind, text[:start], text[end:], *offsets, float_dtype)
 
     def decode_inputs(self, request: Request, binary: Body) -> Steps[Body | list[bytes]]:
         """Return the rows, or the image files that hold them. `binary` follows the JSON."""

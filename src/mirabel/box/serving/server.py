@@ -194,26 +194,30 @@ class _Server:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         self._loader.build_backbone()
         engine, pool, loop = self._engine, self._pool, self._loop
-        acceptor = self._frontend.acceptor
+        frontend, jobs, monotonic = self._frontend, self._jobs, time.monotonic
+        acceptor, labels = frontend.acceptor, frontend.label_requests
         while True:
-            jobs_at_s = self._frontend.run_jobs()
-            now_s = time.monotonic()
-            prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
+            jobs_at_s = frontend.run_jobs() if jobs.job_count or labels.is_busy else math.inf
+            now_s = monotonic()
+            may_defer_input = now_s > pool.waited_on_at_s + _PROMPT_READ_S
             wake_at_s, defers_input = engine.plan_wait(
-                now_s > prompt_until_s, self._jobs.job_count, loop.busy_since_s, now_s
+                may_defer_input, jobs.job_count, loop.busy_since_s, now_s
             )
             wake_at_s = min(wake_at_s, jobs_at_s, acceptor.resume_at_s, self._check_at_s)
-            loop.wait(wake_at_s, defers_input)
-            engine.run_batches(time.monotonic(), -math.inf)  # none starts before the input is read
+            core = engine.core
+            loop.wait(wake_at_s, defers_input, core.read_delay_s if core else 0.0)
+            if core and loop.delayed_until_s:
+                core.record_delayed_read(loop.delayed_until_s)
+            engine.run_batches(monotonic(), -math.inf)  # none starts before the input is read
             if self._next_loaded is not None:  # a replay may start the next batch with the input
-                self._try_swap(time.monotonic())
+                self._try_swap(monotonic())
             loop.handle_events()
-            if time.monotonic() >= acceptor.resume_at_s:
+            if monotonic() >= acceptor.resume_at_s:
                 acceptor.accept_connections()
             if self._next_loaded is not None:
-                self._try_swap(time.monotonic())
-            now_s = time.monotonic()
-            is_postponed = engine.core is not None and engine.core.can_postpone_batch(now_s)
+                self._try_swap(monotonic())
+            now_s = monotonic()
+            is_postponed = core and not core.is_replaying and core.can_postpone_batch(now_s)
             engine.run_batches(now_s, -math.inf if is_postponed else math.inf)
             if now_s >= self._check_at_s and not self._enforce_timeouts(now_s):
                 break

@@ -7,14 +7,17 @@ only be a segment's last. Every append is fsynced.
 import contextlib
 import dataclasses
 import errno
+import functools
+import math
 import os
 import re
 import struct
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
@@ -31,6 +34,10 @@ _MERGED_SPAN_MAX_S = 2.5
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
 _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+_INPUT_DATATYPES = {"uint8": "U8", "float32": "F32"}
+
+# A row's task index, label, version, whether its answer was wrong, and its variant.
+RowFields = tuple[int, int, int, bool, int]
 
 
 class LabelRecord(NamedTuple):
@@ -68,15 +75,6 @@ def find_log_end(data_dir: Path) -> LogPosition:
     return LogPosition(1, 0)
 
 
-def _is_intact(segment: BinaryIO, byte_count: int) -> bool:
-    """Return whether `segment` is still the file at its path, and has at least `byte_count`."""
-    try:
-        status = Path(segment.name).stat()
-    except FileNotFoundError:
-        return False
-    return os.path.samestat(status, os.fstat(segment.fileno())) and status.st_size >= byte_count
-
-
 class LabelLogWriter:
     def __init__(self, data_dir: Path, bytes_max: int, segment_number_min: int = 1) -> None:
         """Readers skip the segments below `segment_number_min`, even if those were deleted."""
@@ -85,8 +83,9 @@ class LabelLogWriter:
         self._bytes_max = bytes_max
         self.end = LogPosition(0, 0)  # of its last append that succeeded
         self._segment: BinaryIO | None = None
+        self._identity = (0, 0)  # the device and inode of `_segment`
         self._segment_bytes = self._free_bytes = 0
-        self._unconfirmed: tuple[Path, int] | None = None  # a whole record's file and offset
+        self._unconfirmed: tuple[str, int] | None = None  # a whole record's file and offset
 
     @property
     def has_unconfirmed_record(self) -> bool:
@@ -94,8 +93,18 @@ class LabelLogWriter:
         return self._unconfirmed is not None
 
     def append_record(self, record: LabelRecord) -> None:
-        """Store `record` durably, or raise `OSError`, after which it may be retried."""
-        body = _encode_record(record)
+        """As `append_body`."""
+        examples = record.examples
+        inputs = examples.inputs
+        columns = (examples.task_indices, examples.labels, examples.versions)
+        lists = [column.tolist() for column in (*columns, examples.is_wrong, examples.variants)]
+        rows, row_type = list(zip(*lists, strict=True)), (inputs.dtype, inputs.shape[1:])
+        self.append_body(
+            pack_record(record.wall_time_s, rows, inputs.tobytes(), record.keys, *row_type)
+        )
+
+    def append_body(self, body: bytes) -> None:
+        """Store a `pack_record` durably, or raise `OSError`, after which it may be retried."""
         content = _HEADER.pack(len(body), zlib.crc32(body)) + body
         self._remove_unconfirmed_record()
         is_writing = False
@@ -103,20 +112,20 @@ class LabelLogWriter:
             if (
                 self._segment is None
                 or len(content) > self._free_bytes
-                or not _is_intact(self._segment, self._segment_bytes - self._free_bytes)
+                or not self._is_intact(self._segment, self._segment_bytes - self._free_bytes)
             ):
                 self._segment = self._open_segment(len(content))
                 sync_directory(self._directory)
                 sync_directory(self._directory.parent)
-            path, offset = Path(self._segment.name), self._segment_bytes - self._free_bytes
+            path, offset = self._segment.name, self._segment_bytes - self._free_bytes
             is_writing, descriptor, byte_count = True, self._segment.fileno(), 0
             # A buffered file would complete a failed write when it is closed.
             while byte_count < len(content):
                 byte_count += os.pwrite(descriptor, content[byte_count:], offset + byte_count)
             is_writing, self._unconfirmed = False, (path, offset)
             os.fsync(descriptor)
-            if not _is_intact(self._segment, offset + len(content)):
-                raise FileNotFoundError(errno.ENOENT, "deleted during an append", str(path))
+            if not self._is_intact(self._segment, offset + len(content)):
+                raise FileNotFoundError(errno.ENOENT, "deleted during an append", path)
         except OSError as error:
             # The next record overwrites one that did not fit. If each such failure opened a
             # segment, `SEGMENT_COUNT_MAX` would evict the log.
@@ -125,12 +134,20 @@ class LabelLogWriter:
             raise
         self._unconfirmed = None
         self._free_bytes -= len(content)
-        self.end = LogPosition(int(path.name), offset + len(content))
+        self.end = LogPosition(int(path[-12:]), offset + len(content))
 
     def close(self) -> None:
         segment, self._segment = self._segment, None
         if segment is not None:
             segment.close()
+
+    def _is_intact(self, segment: BinaryIO, byte_count: int) -> bool:
+        """Return whether `segment` is still the file at its path, and has at least `byte_count`."""
+        try:
+            status = os.stat(segment.name)  # noqa: PTH116 (a `Path` takes longer than the call)
+        except FileNotFoundError:
+            return False
+        return (status.st_dev, status.st_ino) == self._identity and status.st_size >= byte_count
 
     def _discard_torn_record(self) -> None:
         """Leave the segment. If it has no record, delete it, so that retries evict nothing."""
@@ -145,7 +162,7 @@ class LabelLogWriter:
         """A record whose fsync failed can be read, so its retry would be a duplicate."""
         if self._unconfirmed is not None:
             path, offset = self._unconfirmed
-            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            with contextlib.suppress(FileNotFoundError), Path(path).open("r+b") as file:
                 file.truncate(offset)
                 os.fsync(file.fileno())
             self._unconfirmed = None
@@ -163,7 +180,10 @@ class LabelLogWriter:
             total_bytes += path.stat().st_size
             if count > 1 and (total_bytes > self._bytes_max or count >= SEGMENT_COUNT_MAX):
                 remove_obsolete_file(path)
-        return (self._directory / f"{number:012d}").open("xb")
+        segment = (self._directory / f"{number:012d}").open("xb")
+        status = os.fstat(segment.fileno())
+        self._identity = (status.st_dev, status.st_ino)
+        return segment
 
 
 class LabelLogReader:
@@ -248,14 +268,44 @@ def _join_records(records: Sequence[LabelRecord]) -> LabelRecord:
     return LabelRecord(records[-1].wall_time_s, Examples(*columns))
 
 
-def _encode_record(record: LabelRecord) -> bytes:
-    arrays = {
-        field.name: np.ascontiguousarray(getattr(record.examples, field.name))
-        for field in dataclasses.fields(Examples)
-    }
-    arrays["keys"] = np.array(record.keys, np.uint64)
-    scalars = {"format": FORMAT_VERSION, "wall_time_s": record.wall_time_s}
-    return safetensors.numpy.save(arrays | {key: np.array([scalars[key]]) for key in scalars})
+def pack_record(
+    wall_time_s: float,
+    rows: Sequence[RowFields],
+    inputs: bytes,
+    keys: Sequence[int],
+    input_dtype: np.dtype[Any],
+    input_shape: tuple[int, ...],
+) -> bytes:
+    """Return a safetensors file. The library would need an array for each column."""
+    header, pack = _describe_record(len(rows), len(keys), input_dtype, input_shape)
+    values = sum(zip(*rows, strict=True), ())
+    return header + pack(FORMAT_VERSION, wall_time_s, *keys, *values) + inputs
+
+
+@functools.lru_cache(maxsize=64)
+def _describe_record(
+    row_count: int, key_count: int, input_dtype: np.dtype[Any], input_shape: tuple[int, ...]
+) -> tuple[bytes, Callable[..., bytes]]:
+    """Return the header, and a function that packs every tensor but the inputs."""
+    tensors, codes, offset = {}, "<", 0
+    for name, datatype, code, count in (
+        ("format", "I64", "q", 1),
+        ("wall_time_s", "F64", "d", 1),
+        ("keys", "U64", "Q", key_count),
+        ("task_indices", "I64", "q", row_count),
+        ("labels", "I64", "q", row_count),
+        ("versions", "I64", "q", row_count),
+        ("is_wrong", "BOOL", "?", row_count),
+        ("variants", "I8", "b", row_count),
+    ):
+        codes += f"{count}{code}"
+        offsets = (offset, offset := struct.calcsize(codes))
+        tensors[name] = {"dtype": datatype, "shape": [count], "data_offsets": offsets}
+    shape, datatype = [row_count, *input_shape], _INPUT_DATATYPES[input_dtype.name]
+    offsets = (offset, offset + math.prod(shape) * input_dtype.itemsize)
+    tensors["inputs"] = {"dtype": datatype, "shape": shape, "data_offsets": offsets}
+    text = msgspec.json.encode(tensors)
+    return struct.pack("<Q", len(text)) + text, struct.Struct(codes).pack
 
 
 def _decode_record(body: bytes) -> LabelRecord | None:

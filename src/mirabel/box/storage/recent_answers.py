@@ -93,7 +93,10 @@ class _GenerationStore:
             self._evict_generation()
 
     def find_by_token(self, token: bytes) -> list[AnsweredRequest]:
-        return [item.by_token[token] for item in self._generations if token in item.by_token]
+        for generation in self._generations:
+            if request := generation.by_token.get(token):
+                return [request]
+        return []
 
     def find_by_id(self, request_id: str) -> list[AnsweredRequest]:
         return [

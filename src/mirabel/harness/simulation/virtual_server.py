@@ -62,7 +62,8 @@ class VirtualServer:
             while unread[index][0] <= now_s:
                 arrival_s, task_indices, row_count, timeout_s = unread[index]
                 request = first_request + index
-                if core.is_replaying and self._completion_s == math.inf:
+                is_free = self._completion_s == math.inf
+                if core.is_replaying and is_free and arrival_s >= core.idle_until_s:
                     self._run_device(now_s, arrival_s)
                 if core.check_arrival(arrival_s, now_s) or submit(
                     request, task_indices, row_count, arrival_s, arrival_s + timeout_s, now_s
