@@ -79,8 +79,18 @@ The simulation finds all 17 planted bugs: 14 within 46 random seeds, and three b
 Two more removals showed nothing, because another rule covers each: the check of a record's index, and the check of the promise in a
 vote, without which the stopped member still fences. The same author wrote the protocol and the simulation.
 
+Tests on real processes then found three faults outside the simulated protocol:
+
+- A replica that ran on an empty directory left its second record unchanged until its recovery ended. When its disk returned, the record
+  proved it current, and a seed dropped a confirmed revocation. The first save now changes the record's lineage. Doing that at any
+  fsync was rejected: replicas that all boot without their disks, and so confirm nothing, must not invalidate them.
+- After a seed that never joined, 0.4.0 still started on its own files. The next upgrade preferred the stale copy, lost five commits and
+  deleted those files. `FORMAT` is now raised before the first copy. Raising it at the start would forbid going back from a partial upgrade.
+- A join's timeout stayed at 5 s, so a store of 2.3 MB never crossed a link of 2 Mbit/s. It now doubles, and that replica is ready after 51 s.
+
 ## Limits
 
+- Every restart transfers the store, and then etcd's log or snapshot. Each must arrive within 30 s.
 - If a running etcd gives two replicas different valid records at one index, *and* a copy is lost before the repair, a seed may choose the
   unconfirmed branch. We know of no fault that makes a member which never restarts do that. The simulation forks only in seeds without a lost copy.
 - What a replica knows of its peers' votes is now in memory only. After a restart of all, it can no longer contradict a wrong `trust-disk`.

@@ -17,6 +17,8 @@ from mirabel.common.errors import OperationError
 
 logger = logging.getLogger(__name__)
 
+RAISED_DIRECTORY_FORMAT = 4
+
 Bytes = bytes | bytearray | memoryview
 
 _COPY_CHUNK_BYTES = 256 << 10
@@ -120,7 +122,7 @@ def open_data_directory(directory: Path, format_name: str, format_version: int) 
     if not format_path.exists():
         write_atomically(format_path, f"{expected}\n".encode())
     actual = format_path.read_text(errors="replace").strip()
-    if actual != expected:
+    if actual not in (expected, f"{format_name} {RAISED_DIRECTORY_FORMAT}"):
         os.close(descriptor)
         raise OperationError(f"{format_path}: format is {actual[:80]!r}, expected {expected!r}")
     # `rglob` would compile its pattern in every forked box: journal/box-memory.md.
@@ -129,6 +131,15 @@ def open_data_directory(directory: Path, format_name: str, format_version: int) 
             if name.startswith(".") and name.endswith(".tmp"):
                 remove_obsolete_file(Path(parent, name))
     return descriptor
+
+
+def raise_directory_format(directory: Path) -> None:
+    """Make release 0.4.0 and older refuse a directory of `open_data_directory`."""
+    with contextlib.suppress(FileNotFoundError):
+        format_name, _, version = (directory / "FORMAT").read_text().strip().rpartition(" ")
+        if version != str(RAISED_DIRECTORY_FORMAT):
+            content = f"{format_name} {RAISED_DIRECTORY_FORMAT}\n".encode()
+            write_atomically(directory / "FORMAT", content)
 
 
 def remove_obsolete_file(path: Path) -> None:

@@ -69,10 +69,26 @@ def test_last_write_before_a_power_cut_is_imported(tmp_path, damage):
             replica.start()
         wait_until(lambda: "without a reply from replica-2" in replicas[1].get_waiting_reason())
         assert (configs[1].data_dir / "etcd/1").exists()
+        assert (configs[1].data_dir / "FORMAT").read_text() == "test 1\n"  # 0.4.0 can return
         start_replicas(replicas[2:])
         for replica in replicas:
             assert replica.call_until_available("read_value", "version") == ["value-20", revision]
         wait_until(lambda: not any(tmp_path.glob("*/etcd*/1")))
+
+
+@pytest.mark.cluster
+def test_release_0_4_0_refuses_a_directory_with_a_copy_beside_its_files(tmp_path):
+    """It would leave that copy stale, and the next upgrade would prefer it to etcd's files."""
+    with create_replicas(tmp_path) as replicas:
+        asyncio.run(write_as_0_4_0([replica.config for replica in replicas], [b"value-20"]))
+        for replica in replicas:
+            replica.start(crash_step="promise")
+        crashed = wait_until(lambda: next((item for item in replicas if item.process.poll()), None))
+        assert (crashed.config.data_dir / "FORMAT").read_text() == "test 4\n"
+        for replica in replicas:
+            replica.kill()
+        start_replicas(replicas)
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import msgspec
 from aiohttp import web
 
+from mirabel.common.files import raise_directory_format
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus import bootstrap
 from mirabel.coordinator.consensus.copy_file import CopyFile
@@ -59,8 +60,13 @@ class _DirectoryStorage:
         )
 
     async def replace_copy(self, promise: Generation, state: State | None) -> None:
+        """Every process calls this before `append_records`."""
+
         def write_file() -> None:
-            self._progress.revoke_lineage()  # every process rewrites the file before it appends
+            if not self._file.path.exists():
+                # Release 0.4.0 would write past the copy, which the next upgrade would then use.
+                raise_directory_format(self._config.data_dir)
+            self._progress.revoke_lineage()
             self._file.replace_copy(promise, state)
             self._progress.advance()
 
