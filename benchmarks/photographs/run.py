@@ -57,6 +57,8 @@ def create_scenario(arguments):
         for e in scenario.events
     ]
     traffic = msgspec.structs.replace(scenario.traffic, jpeg_size=arguments.jpeg_size)
+    if arguments.label_fraction is not None:
+        traffic = msgspec.structs.replace(traffic, label_fraction=arguments.label_fraction)
     duration_s = arguments.duration or scenario.duration_s
     return msgspec.structs.replace(
         scenario, events=tuple(events), traffic=traffic, duration_s=duration_s
@@ -123,6 +125,7 @@ def parse_arguments():
     parser.add_argument("--scenario", default="photographs")
     parser.add_argument("--drift", help="replaces the name of the scenario's drift")
     parser.add_argument("--rate", type=float, help="replaces the surge's frames per second")
+    parser.add_argument("--label-fraction", type=float, help="replaces the scenario's; may be 0")
     parser.add_argument("--duration", type=float, help="seconds")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--boxes", type=int)

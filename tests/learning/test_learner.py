@@ -188,6 +188,21 @@ def test_expired_examples_free_their_memory_and_recent_ones_stay():
     np.testing.assert_array_equal(batch.inputs, recent.inputs.repeat(2, axis=0))
 
 
+def test_labels_of_one_frame_share_its_memory():
+    def measure_bytes(rows):
+        store = ExampleStore(MODEL, get_policy("dpp").training, OperationCounter(), seed=0)
+        examples = create_examples(1500).select_rows(rows)
+        tracemalloc.start()
+        try:
+            store.add_examples(examples, 0.0)
+            return tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+
+    saved_bytes = measure_bytes(np.arange(1500)) - measure_bytes(np.arange(1500) // 3)
+    assert saved_bytes > 1000 * MODEL.spec.input_bytes
+
+
 @pytest.mark.parametrize(
     ("value", "outlier_count"), [(-9999, 1), (np.nan, 1), (3e38, 60), (-9999, 60)]
 )

@@ -312,7 +312,10 @@ class ExampleStore:
 
     def _write_rows(self, slots: Array, examples: Examples, now_s: float) -> None:
         rows = examples.inputs.astype(self._input_dtype, copy=False)
-        self._inputs.update(zip(slots.tolist(), (row.tobytes() for row in rows), strict=True))
+        contents: dict[bytes, bytes] = {}  # the labels of one frame share its bytes
+        for slot, row in zip(slots.tolist(), rows, strict=True):
+            content = row.tobytes()
+            self._inputs[slot] = contents.setdefault(content, content)
         if self._groups_frames:
             digests = b"".join(hashlib.sha256(row.tobytes()).digest()[:8] for row in rows)
             self._frame_keys[slots] = np.frombuffer(digests, np.int64)
