@@ -31,7 +31,6 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.policy.settings import CentralSettings
 from mirabel.learning.training.central import train_centrally
 from mirabel.learning.variants.selection import VariantSelector
-from mirabel.learning.variants.signatures import list_sample_indices
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 
@@ -77,7 +76,7 @@ class Box:
             for item in base.table.variants
         )
         version = StoredVersion(model=key, version=base.version, variants=variants)
-        pointer = create_box_pointer(version, base.table, self.id, {})
+        pointer = create_box_pointer(version, base.table, self.id, {}, reference_checksum=0)
         variant = pointer.resolve_variant(selector.variant, selector.version)
         shares = generator.dirichlet([0.3] * 10)[self.objects.labels[0]]
         frame_count = ROUND_S * FRAMES_PER_S
@@ -117,9 +116,9 @@ class Box:
         columns = (labels, answers[0] != labels, tasks + base.version, tasks + selector.variant)
         examples = Examples(frames, tasks, *columns)
         examples = examples.select_rows(generator.random(count) < LABEL_FRACTION)
-        samples = frames.reshape(count, -1)[:, list_sample_indices(MODEL.spec.input_shape)]
-        selector.observe_frames(0, samples, now_s)
-        selector.observe_labels(examples, now_s)
+        selector.observe_frames(0, now_s - np.arange(count)[::-1] / FRAMES_PER_S, frames)
+        if len(examples):
+            selector.observe_labels(examples, now_s)
         selector.review_choice(now_s)
         self.learner.set_focus(selector.get_focus())
         self.learner.add_examples(examples, now_s)

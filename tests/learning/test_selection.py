@@ -5,101 +5,12 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mirabel.learning.exchange.variants import ModelPointer, VariantPointer
+from mirabel.learning.exchange.variants import ModelPointer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
-from mirabel.learning.variants.selection import VariantSelector
-from mirabel.learning.variants.signatures import (
-    SAMPLE_VALUE_COUNT,
-    SignatureMemory,
-    list_sample_indices,
-)
-from mirabel.learning.variants.trials import (
-    Trial,
-    TrialResult,
-    TrialRows,
-    TrialScore,
-    compute_z_score,
-)
+from mirabel.learning.variants.trials import Trial, TrialResult, TrialScore
 from mirabel.scheduling.detection import SCORE_MAX
-
-DAY, NIGHT, FOG = 120, 60, 180  # mean brightness
-
-
-def create_offer(variant, contributor_count=10, task_indices=(0,)):
-    return VariantPointer(variant, 3, "", None, False, task_indices, contributor_count, (0.2, 0.2))
-
-
-class Box:
-    """Gets one label a second for each of `tasks`, and acts on the selector as an agent would."""
-
-    def __init__(self, *variants, start_variant=0, tasks=(0,), error_rate=0.1, seed=0):
-        self.offer = ModelPointer(5, "", variants=variants, error_rates=(error_rate,) * 2)
-        self.selector, self.rows = VariantSelector(2), TrialRows()
-        self.selector.start_model(self.offer, start_variant, 0.0)
-        self.selector.take_switches()
-        self.generator = np.random.default_rng(seed)
-        self.tasks, self.cameras = tasks, tasks
-        self.now_s = 0.0
-        self.trials = []
-        self.brightnesses, self.input_generator = {}, np.random.default_rng([seed, 1])
-
-    def run(self, duration_s, error_rates, brightness=DAY, has_compute=True):
-        """`error_rates` is by variant. It and `brightness` may be a dict by task."""
-        selector = self.selector
-        for _ in range(duration_s):
-            self.now_s += 1
-            for camera in self.cameras:
-                mean = brightness[camera] if isinstance(brightness, dict) else brightness
-                self.brightnesses[camera] = mean
-                samples = self.generator.normal(mean, 30, (8, SAMPLE_VALUE_COUNT))
-                selector.observe_frames(camera, samples, self.now_s)
-            rates = error_rates if isinstance(error_rates, dict) else [error_rates] * 2
-            for task in self.tasks:
-                variant = 0 if task in selector.stable_task_indices else selector.variant
-                # One draw per input, so that a better model is right wherever a worse one is.
-                difficulty = self.generator.random()
-                is_wrong = difficulty < rates[task][variant]
-                self.add_label(task, is_wrong, self.offer.version, variant, difficulty)
-            selector.review_choice(self.now_s)
-            if has_compute and selector.trial:
-                self._run_trial(selector.trial, rates)
-            if selector.requested_variant is not None:
-                selector.start_model(self.offer, selector.requested_variant, self.now_s)
-        return selector.variant
-
-    def wait_for_trial(self, error_rates):
-        end_s = self.now_s + 100
-        while not self.selector.trial:
-            assert self.now_s < end_s
-            self.run(1, error_rates, has_compute=False)
-
-    def add_label(self, task, is_wrong, version, variant=0, difficulty=0.0):
-        mean = self.brightnesses.get(task, self.brightnesses.get(ALL_TASKS_CAMERA, DAY))
-        frame = self.input_generator.normal(mean, 30, 4 * SAMPLE_VALUE_COUNT)
-        frame[0] = difficulty
-        values = (frame, task, 0, is_wrong, version, variant)
-        examples = Examples(*(np.array([value]) for value in values))
-        self.selector.observe_labels(examples, self.now_s)
-        self.rows.add_examples(examples, self.now_s)
-
-    def start_version(self, variant, **changes):
-        self.offer = replace(self.offer, version=self.offer.version + 1, **changes)
-        self.selector.start_model(self.offer, variant, self.now_s)
-
-    def take_reasons(self):
-        return [switch.reason for switch in self.selector.take_switches()]
-
-    def _run_trial(self, trial, rates):
-        self.trials.append(trial)
-        rows = self.rows.select_rows(trial, self.selector.variant)
-        was_wrong, scores = np.array([row.is_wrong for row in rows]), []
-        for variant in trial.variants if rows else ():
-            is_wrong = np.array([row.input[0] < rates[row.task_index][variant] for row in rows])
-            scores.append(
-                TrialScore(variant, compute_z_score(was_wrong, is_wrong), is_wrong.mean())
-            )
-        self.selector.record_trial(TrialResult(trial, tuple(scores)), self.now_s)
+from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
 
 
 def meet_night(*variants, **options):
@@ -182,11 +93,12 @@ def test_camera_that_moved_without_labels_is_tried_when_they_arrive(stable_error
 
 @pytest.mark.parametrize(("cameras", "expected_count"), [((0, 1), 4), ((ALL_TASKS_CAMERA,), 0)])
 def test_undecided_trials_of_one_camera_are_30_s_apart_and_need_its_route(cameras, expected_count):
-    offer = replace(create_offer(1, task_indices=(0, 1)), error_rates=(0.6, 0.6))
+    offer = replace(create_offer(1, task_indices=(0, 1)), error_rates=(1.0, 1.0))
     box = Box(offer, start_variant=1, tasks=(0, 1) * 8)
     box.cameras = cameras
-    assert box.run(100, [0.6, 0.6]) == 1
-    assert sum(len(trial.task_indices) == 1 for trial in box.trials) == expected_count
+    assert box.run(100, [1.0, 1.0]) == 1
+    times_s = [trial.created_at_s for trial in box.trials if len(trial.task_indices) == 1]
+    assert len(times_s) == expected_count
 
 
 def test_a_false_alarm_does_not_move_a_clean_camera_to_the_variant():
@@ -214,18 +126,6 @@ def test_a_rollback_to_a_younger_variant_raises_no_alarm():
     box.start_version(1, variants=(replace(create_offer(1), error_rates=()),))
     box.run(100, [0.8, 0.5])
     assert box.selector.alarms.list_tasks() == ()
-
-
-def test_a_signature_follows_a_camera_that_was_moved_and_outlasts_a_sensor_fault():
-    memory, generator = SignatureMemory(), np.random.default_rng(0)
-    shape = (24, SAMPLE_VALUE_COUNT)
-    memory.add_frames(generator.normal(0, 1e3, (24, 1)) + np.zeros(shape))
-    for step, mean in enumerate([DAY] * 900 + [NIGHT] * 150):
-        memory.add_frames(generator.normal(mean, 30, shape))
-        memory.record_signature(1, 5 * step)
-    assert memory.find_match(1) == 1
-    memory.add_frames(generator.normal(NIGHT + 10, 30, shape))
-    assert memory.find_match(1) == 0
 
 
 def test_the_frames_of_a_drift_do_not_become_the_stable_model_s_signature():
@@ -291,12 +191,12 @@ def test_a_model_that_is_a_little_worse_does_not_tie():
 def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins():
     box = Box(create_offer(1), start_variant=1)
     assert box.run(20, [0.02, 0.9]) == 0
-    assert Box(create_offer(1), start_variant=1).run(60, [0.6, 1.0]) == 1  # it is still drifted
+    assert Box(create_offer(1), start_variant=1).run(60, [1.0, 1.0]) == 1  # it is still drifted
 
 
 def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
     box = Box(create_offer(1, 3), create_offer(2, 30))
-    assert box.run(30, [0.7, 0.2, 0.2], has_compute=False) == 2
+    assert box.run(45, [0.7, 0.2, 0.2], has_compute=False) == 2
     assert box.run(60, [0.1, 0.2, 0.9], has_compute=False) == 2
     assert box.take_reasons() == ["untested"]
 
@@ -328,19 +228,6 @@ def test_a_trial_uses_the_served_model_s_rows_since_the_onset():
     for box.now_s, variant in ((1, 0), (2, 1), (3, 0)):
         box.add_label(0, True, 5, variant)
     assert [row.time_s for row in box.rows.select_rows(Trial(5, (1,), (0,), 2, 3), 0)] == [3]
-
-
-def test_a_signature_ignores_what_varies_from_frame_to_frame_and_rows_that_are_not_finite():
-    memory, generator = SignatureMemory(), np.random.default_rng(0)
-    pattern, matches = generator.normal(0, 10, SAMPLE_VALUE_COUNT), []
-    for step, (model, current) in enumerate([(0, 0)] * 9 + [(1, 1)] * 9 + [(0, 1), (1, 0)] * 5):
-        samples = generator.normal(generator.normal(120, 40, (25, 1)), 3, (25, len(pattern)))
-        samples[0, 0] = np.nan
-        memory.add_frames(samples + pattern * bool(model))
-        if model == current:
-            memory.record_signature(model, 5 * step)
-        matches.append(memory.find_match(current) == model)
-    assert all(matches)
 
 
 @pytest.mark.parametrize(("start", "expected"), [(1, 2), (2, 2)])
@@ -537,11 +424,11 @@ def test_the_choice_is_always_offered_and_settles(rounds):
 
 
 @pytest.mark.parametrize(
-    ("noise", "labels", "is_alarmed"), [(3, [0], False), (60, [0], True), (3, [0, 0, 1, 1], True)]
+    ("noise", "labels", "is_alarmed"), [(3, [0], False), (20, [0], True), (3, [0, 0, 1, 1], True)]
 )
 def test_nearly_equal_frames_with_one_label_are_one_piece_of_evidence(noise, labels, is_alarmed):
     box, generator, ones = Box(), np.random.default_rng(0), np.ones(40, np.int64)
-    inputs = generator.normal(120, 50, (8, 8)) + generator.normal(0, noise, (40, 8, 8))
+    inputs = generator.normal(120, 25, (16, 16)) + generator.normal(0, noise, (40, 16, 16))
     examples = Examples(
         inputs, np.arange(40) % 2, np.resize(labels, 40), ones > 0, 5 * ones, 0 * ones
     )
@@ -598,7 +485,7 @@ def test_a_choice_by_labels_stands_while_its_model_is_downloaded():
     selector.record_trial(TrialResult(selector.trial, (TrialScore(2, 3.0, 0.0),)), box.now_s)
     for _ in range(40):
         box.add_label(0, True, 5, 1)
-    selector.observe_frames(0, box.generator.normal(DAY, 30, (24, SAMPLE_VALUE_COUNT)), box.now_s)
+    box.add_frames(0, DAY, 24)
     selector.review_choice(box.now_s + 30)
     assert (selector.requested_variant, selector.trial) == (2, None)
 
@@ -609,16 +496,6 @@ def test_a_variant_that_lost_in_one_drift_is_tried_again_in_the_next():
     assert box.run(10, [0.1, 0.3, 0.3]) == 0
     assert box.run(3, [0.1, 0.1, 0.1], NIGHT) == 1
     assert box.run(100, [0.7, 0.3, 0.0], NIGHT) == 2
-
-
-@pytest.mark.parametrize(("frame_count", "interval_s"), [(24, 5), (23, 5), (24, 4)])
-def test_a_reference_takes_four_full_windows_in_15_s(frame_count, interval_s):
-    memory = SignatureMemory()
-    memory.add_frames(np.full((frame_count, SAMPLE_VALUE_COUNT), NIGHT))
-    for index in range(4):
-        memory.record_signature(1, index * interval_s)
-    memory.add_frames(np.full((24, SAMPLE_VALUE_COUNT), DAY))
-    assert (memory.find_match(1) == 0) == ((frame_count, interval_s) == (24, 5))
 
 
 def test_a_clean_camera_leaves_a_harmless_variant_once_the_gate_skips_its_task():
@@ -637,7 +514,8 @@ def test_a_founder_switches_even_if_the_new_variant_has_the_number_of_its_old_on
 
 def test_an_assignment_replaces_a_choice_whose_model_has_not_arrived():
     box = meet_night(create_offer(2))
-    box.selector.observe_frames(0, box.generator.normal(DAY, 30, (24, SAMPLE_VALUE_COUNT)), 150)
+    box.add_frames(0, DAY, 24)
+    box.selector.review_choice(box.now_s)
     assert box.selector.requested_variant == 0
     box.start_version(2)
     assert (box.take_reasons(), box.selector.task_indices) == (["assigned"], {0})
@@ -656,11 +534,6 @@ def test_a_trial_that_waits_for_compute_is_not_replaced():
     trial = box.selector.trial
     box.run(40, [0.7, 0.2], has_compute=False)
     assert box.selector.trial == trial
-
-
-def test_sharpness_compares_values_of_one_colour_channel():
-    first, second = list_sample_indices((32, 32, 3)).reshape(2, -1)
-    assert (first % 3 == second % 3).all()
 
 
 @pytest.mark.parametrize(
@@ -702,7 +575,7 @@ def test_a_founder_keeps_a_camera_with_clean_labels_on_the_stable_model():
 def add_wrong_labels(box, brightness):
     """Add labels for 20 frames that the stable model answered wrongly."""
     zeros = np.zeros(20, np.int64)
-    inputs = box.generator.normal(brightness, 30, (20, 96, 96))
+    inputs = draw_frames(box.generator, brightness, 20)
     examples = Examples(inputs, zeros, zeros, zeros == 0, zeros + 5, zeros)
     box.selector.observe_labels(examples, box.now_s)
     box.selector.review_choice(box.now_s)
@@ -721,22 +594,25 @@ def test_late_labels_of_an_ended_drift_found_a_variant_for_its_return(
         box.run(30, [], brightness)
     add_wrong_labels(box, labelled)
     assert box.selector.get_focus().is_alarmed
-    box.start_version(1, variants=(create_offer(1),))
-    assert box.run(1, [], present) == expected
+    box.start_version(1, variants=(create_offer(1, brightness=labelled),))
+    box.run(1, [], present)
+    assert box.selector.get_camera_model(camera) == expected
     add_wrong_labels(box, labelled)
     assert not box.selector.get_focus().is_alarmed
-    assert box.run(30, [], present, has_compute=False) == expected
-    assert box.run(4, [], labelled) == 1
+    for brightness, model in ((present, expected), (labelled, 1)):
+        box.run(30, [], brightness, has_compute=False)
+        assert box.selector.get_camera_model(camera) == model
 
 
 def test_a_box_that_loses_a_private_variant_returns_to_its_public_parent_with_no_label():
     box = Box(tasks=())
     box.cameras = (0,)
     box.run(30, [], DAY)
-    for variants in ((create_offer(1),), (create_offer(1), create_offer(2))):
+    public, private = create_offer(1, brightness=NIGHT), create_offer(2, 1, brightness=NIGHT)
+    for variants in ((public,), (public, private)):
         box.start_version(len(variants), variants=variants)
         assert box.run(30, [], NIGHT) == len(variants)
-    box.start_version(0, variants=(create_offer(1),))
+    box.start_version(0, variants=(public,))
     assert box.run(2, [], NIGHT) == 1
 
 
@@ -744,7 +620,7 @@ def test_a_box_that_loses_a_private_variant_returns_to_its_public_parent_with_no
 def test_drift_in_the_first_round_of_a_variant_raises_an_alarm(seed):
     box = Box(replace(create_offer(1), error_rates=()), start_variant=1, seed=seed)
     for error_rate in (0.1, 0.7):
-        box.run(60, [1.0, error_rate], has_compute=False)
+        box.run(90, [1.0, error_rate], has_compute=False)
     assert box.selector.alarms.list_tasks() == (0,)
 
 

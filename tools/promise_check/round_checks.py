@@ -153,7 +153,7 @@ def list_valid_rejections(history: History, manifest: Manifest, base: Export | N
         elif reason == "variant_evicted":
             is_valid = variant in created
         elif (manifest["round"], box_id) in history.drift_claims:
-            is_valid = reason in {"no_free_variant", *_STEP_REJECTION_REASONS}
+            is_valid = reason in {"no_free_variant", "variant_exists", *_STEP_REJECTION_REASONS}
         else:
             is_valid = is_unchanged and reason in _STEP_REJECTION_REASONS
         box_ids += [box_id] * is_valid

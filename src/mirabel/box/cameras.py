@@ -21,9 +21,10 @@ from mirabel.learning.variants.cameras import (
 
 # With every index in use, a new name takes that of a camera which has been silent for this long.
 REPLACEMENT_TIMEOUT_S = 600.0
+RING_FRAME_COUNT_MAX = 128
 
 _CAMERA_COUNT = NAMED_CAMERAS.stop
-_RING_FRAME_COUNT_MIN, _RING_FRAME_COUNT_MAX, _RING_BYTES_MAX = 4, 128, 8 << 20
+_RING_FRAME_COUNT_MIN, _RING_BYTES_MAX = 4, 8 << 20
 _NAME_BYTES_MAX = 4 * CAMERA_NAME_LENGTH_MAX
 
 
@@ -44,7 +45,7 @@ class CameraTable:
 
     def __init__(self, model: Model) -> None:
         self._frame_bytes = frame_bytes = model.spec.input_bytes
-        size = min(_RING_BYTES_MAX // frame_bytes, _RING_FRAME_COUNT_MAX)
+        size = min(_RING_BYTES_MAX // frame_bytes, RING_FRAME_COUNT_MAX)
         self._ring_size = size = max(size, _RING_FRAME_COUNT_MIN)
         self._memory = mmap.mmap(-1, _CAMERA_COUNT * size * frame_bytes)
         values = np.frombuffer(self._memory, model.input_dtype)

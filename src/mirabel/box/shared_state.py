@@ -18,7 +18,6 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.box.cameras import CameraTable
-from mirabel.box.frame_samples import FrameSamples
 from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
 from mirabel.box.storage.label_log import LogPosition
 from mirabel.learning.model.examples import Examples
@@ -220,7 +219,6 @@ class SharedState:
         self._label_log_end = _Record(_POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
         self._examples = _ExampleRing(model)
         self.cameras = CameraTable(model)
-        self.frame_samples = FrameSamples(self.cameras)
 
     # Called in the supervisor, the agent or the trainer.
 

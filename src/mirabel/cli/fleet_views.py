@@ -140,12 +140,25 @@ def print_status(summary: StatusSummary) -> None:
 def print_boxes(boxes: list[BoxSummary]) -> None:
     """Print aligned plain lines, which stay quick and searchable over thousands of boxes."""
     rows: list[tuple[str, ...]] = [
-        ("id", "state", "version", "variant", "late", "last_contact", "alarm", "switch", "tags")
+        (
+            "id",
+            "state",
+            "version",
+            "variant",
+            "late",
+            "last_contact",
+            "alarm",
+            "switch",
+            "cameras",
+            "tags",
+        )
     ]
     for item in boxes:
         tags = ", ".join(f"{key}={value}" for key, value in item.tags.items())
         cells = (item.version, item.variant, item.late_count, item.last_contact)
-        drift_cells = (",".join(item.alarm_tasks) or None, item.switch_reason)
+        cameras = ",".join(f"{x.id}:{x.state}" for x in item.cameras if x.state != "ok")
+        cameras = cameras or ("ok" if item.cameras else "-")
+        drift_cells = (",".join(item.alarm_tasks) or None, item.switch_reason, cameras)
         texts = ("-" if cell is None else str(cell) for cell in (*cells, *drift_cells))
         rows.append((item.id, item.state, *texts, tags))
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]

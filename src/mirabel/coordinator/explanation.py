@@ -53,6 +53,7 @@ _REMARKS = {
     "no_compute": " Serving left it no compute for a step, so the update is zero.",
     "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
+    "variant_exists": " Its drift already had a variant, in which its labels count next.",
     "variant_restored": " Most of its variant's boxes preferred that variant's checkpoint.",
     "dominated_refused_step": " It dominated a step that the gate refused.",
 }

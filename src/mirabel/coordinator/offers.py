@@ -1,17 +1,25 @@
 """Which of a version's models a box may see and download."""
 
+import zlib
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.records import StoredVersion
-from mirabel.learning.exchange.variants import VariantTable
+from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, VariantTable
 from mirabel.wire.boxes import ModelPointer
 
 
 def create_box_pointer(
-    version: StoredVersion, table: VariantTable, box_id: str, tags: Mapping[str, str]
+    version: StoredVersion,
+    table: VariantTable,
+    box_id: str,
+    tags: Mapping[str, str],
+    reference_checksum: int | None = None,
 ) -> ModelPointer:
+    """The input reference is included only if the box reports the checksum of another."""
+    reference = table.input_reference
+    lacks_reference = reference_checksum is not None and reference_checksum != zlib.crc32(reference)
     visible = {item.variant: item for item in table.variants if item.is_visible(box_id)}
     variants, canary = [], None
     for stored in version.variants:
@@ -28,12 +36,16 @@ def create_box_pointer(
                     contributor_count=item.contributor_count,
                     error_rates=item.error_rates,
                     is_harmless=item.is_harmless,
+                    signature=item.signature,
                 )
             )
     founded = (key for key, item in visible.items() if box_id in item.assigned_box_ids)
     return replace(
         version.pointer,
-        variants=tuple(variants),
+        variants=tuple(item for item in variants if item.variant <= COMMON_VARIANT_COUNT),
+        further_variants=tuple(item for item in variants if item.variant > COMMON_VARIANT_COUNT),
         assigned_variant=canary or next(founded, None),
         error_rates=table.error_rates,
+        trains_scales=bool(table.gate_reference and table.gate_reference.trains_scales),
+        input_reference=reference if lacks_reference else b"",
     )

@@ -24,10 +24,18 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
+from mirabel.common.structs import (
+    Digest,
+    Identifier,
+    Message,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PrintableText,
+)
 from mirabel.learning.exchange.variants import ModelPointer as ModelPointer
 from mirabel.learning.exchange.variants import VariantPointer as VariantPointer
 from mirabel.learning.model.spec import TASK_COUNT_MAX
+from mirabel.learning.variants.cameras import CAMERA_NAME_LENGTH_MAX, NAMED_CAMERAS
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
@@ -53,14 +61,26 @@ class Witness(Message, frozen=True, array_like=True):
         return self.version > current.version
 
 
+CameraState = Literal["ok", "drifted", "frozen", "blank", "corrupt", "absent"]
+
+
+class CameraStatus(Message, frozen=True, array_like=True):
+    # Its name, or the index of its route as in `learning.variants.cameras`.
+    id: Annotated[PrintableText, msgspec.Meta(max_length=CAMERA_NAME_LENGTH_MAX)] | NonNegativeInt
+    state: CameraState
+    variant: NonNegativeInt
+
+
 class DriftStatus(Message, frozen=True, array_like=True):
     """A box's choice of a variant. The counts are since its boot."""
 
     variant_task_indices: tuple[NonNegativeInt, ...] = ()  # the tasks that need its variant
     alarm_count: NonNegativeInt = 0
-    alarm_duration_s: NonNegativeFloat = 0.0  # of the oldest alarm that lasts, or 0
+    alarm_duration_s: NonNegativeFloat = 0.0  # of the oldest alarm by labels that lasts, or 0
     switch_count: NonNegativeInt = 0
     switch_reason: Identifier | None = None  # of the last switch; docs/variants.md lists them
+    cameras: Annotated[tuple[CameraStatus, ...], msgspec.Meta(max_length=NAMED_CAMERAS.stop)] = ()
+    reference_checksum: NonNegativeInt | None = None  # the CRC-32 of its `input_reference`
 
 
 class EarlierModelCounts(Message, frozen=True, array_like=True):

@@ -42,7 +42,7 @@ from typing import Literal
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Message
-from mirabel.wire.boxes import ModelPointer
+from mirabel.wire.boxes import CameraState, ModelPointer
 
 COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
 LEASE_PATH = "/v1/lease"
@@ -128,6 +128,12 @@ BoxState = Literal[
 ]
 
 
+class CameraSummary(Message, frozen=True):
+    id: str  # `parameters.camera`, or else the route
+    state: CameraState
+    variant: int
+
+
 class BoxSummary(Message, frozen=True, kw_only=True):
     id: str
     state: BoxState
@@ -140,7 +146,8 @@ class BoxSummary(Message, frozen=True, kw_only=True):
     refusal_rate: float | None = None
     error_rate: float | None = None  # of the model that the box serves
     label_count: int | None = None  # behind `error_rate`
-    alarm_tasks: tuple[str, ...] = ()  # those whose error shows a drift now
+    cameras: tuple[CameraSummary, ...] = ()
+    alarm_tasks: tuple[str, ...] = ()  # those with a drift that their model does not fit
     alarm_count: int | None = None  # this and the switches are since its agent started
     switch_count: int | None = None
     switch_reason: str | None = None  # of the last

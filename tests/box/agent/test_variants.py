@@ -106,7 +106,7 @@ async def test_an_alarm_and_a_switch_are_logged_and_reported_with_no_trainer(
     fleet.commit_version({0: 0, 1: 0})
     await box.wait_for_version(2, variant=1)
     await wait_until_async(
-        lambda: fleet.reports[-1].drift == DriftStatus((0,), 1, 0, 1, "untested")
+        lambda: fleet.reports[-1].drift == DriftStatus((0,), 1, 0, 1, "untested", (), 0)
     )
     assert {"drift_alarm", "variant_switched", "drift_alarm_ended"} <= set(caplog.messages)
 

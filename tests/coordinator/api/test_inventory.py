@@ -14,7 +14,7 @@ from mirabel.coordinator.monitoring import last_reports
 from mirabel.learning.aggregation.closing import RoundCloser
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.scheduling.demand import DemandReport
-from mirabel.wire.boxes import DriftStatus, Report
+from mirabel.wire.boxes import CameraStatus, DriftStatus, Report
 from mirabel.wire.manifest import CountedUpdate
 from tests.support.commands import invoke_command, run_command
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
@@ -58,13 +58,20 @@ async def test_boxes_names_the_alarm_and_the_last_switch(replica):
     tasks = replica.config.fleet.model.task_names
     zeros = (0,) * len(tasks)
     demand = DemandReport(1, 1, 1, zeros, zeros, zeros, zeros, zeros, alarm_task_indices=(1, 99))
-    drift = DriftStatus(switch_count=1, switch_reason="labels")
+    cameras = (CameraStatus(0, "ok", 2), CameraStatus("rear", "blank", 0))
+    drift = DriftStatus(switch_count=1, switch_reason="labels", cameras=cameras)
     report = Report("box-a", demand, 1, 0, 0, serving_variant=2, drift=drift)
     await replica.create_client("box-a").send_report(report)
     await send_report(replica, "box-b")
     arguments = ("boxes", "--variant", 2, "--data-dir", replica.layout.directory)
     (line,) = (await asyncio.to_thread(invoke_command, *arguments)).splitlines()[1:]
-    assert line.split()[:2] + line.split()[-2:] == ["box-a", "drifting", tasks[1], "labels"]
+    assert line.split()[:2] + line.split()[-3:] == [
+        "box-a",
+        "drifting",
+        tasks[1],
+        "labels",
+        "rear:blank",
+    ]
 
 
 async def test_the_reason_for_a_missed_round_stays_with_that_round(replica):

@@ -9,7 +9,10 @@ from mirabel.learning.exchange.variants import GateReference, VariantTable
 
 
 async def test_each_version_with_a_reference_of_replaced_data_is_measured():
-    old, new = GateReference("old", (1.0,), (1.0,)), GateReference("new", (0.5,), (0.5,))
+    old, new = (
+        GateReference("old", (1.0,), (1.0,)),
+        GateReference("new", (0.5,), (0.5,), (), (), b""),
+    )
     archive, aggregator = AsyncMock(), Mock()
     archive.read_blob.return_value = msgspec.json.encode(
         VersionDetails(table=VariantTable((), old))

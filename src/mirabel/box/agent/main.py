@@ -85,7 +85,7 @@ class Agent:
             # Boxes that boot together must not tick together.
             await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
             while True:
-                self._observe_frames()
+                self._drift.observe_cameras(time.monotonic())
                 elapsed_s = time.monotonic() - self._flush_time_s
                 label_count = sum(self._context.shared_state.labelled) - self._observed_label_count
                 if is_flush_due(period_s, label_count, elapsed_s):
@@ -119,10 +119,6 @@ class Agent:
         self._review_choice(now_s)
         self._channel.send_job(self._machine.get_job())
         self._count_traffic()
-
-    def _observe_frames(self) -> None:
-        for camera, samples in self._context.shared_state.frame_samples.take_samples():
-            self._selector.observe_frames(camera, samples, time.monotonic())
 
     def _review_choice(self, now_s: float) -> None:
         self._installer.planner.review_choice(now_s)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from mirabel.box.storage.models import ModelFile
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.selection import VariantSelector
 
 # A delta is about an eighth of the model, so a longer chain would save little.
@@ -45,13 +46,16 @@ class ModelPlanner:
 
         A new selector knows no camera, and without coverage not even the variant's tasks.
         """
-        self.candidates[STABLE], self._restored_task_indices = stable, frozenset(task_indices)
+        # A named camera may have another index now.
+        routes = frozenset(index for index in task_indices if index <= ALL_TASKS_CAMERA)
+        self.candidates[STABLE], self._restored_task_indices = stable, routes
         self.selector.restored_clean_tasks = self._restored_task_indices
 
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
         if self.pointer is None or pointer.version >= self.pointer.version:
             self.pointer = pointer
+            self.selector.inputs.accept_reference(pointer.input_reference)
 
     @property
     def is_on_canary(self) -> bool:
@@ -74,7 +78,7 @@ class ModelPlanner:
         self.selector.review_choice(now_s)
 
     def get_stable_cameras(self) -> tuple[ModelFile | None, tuple[int, ...]]:
-        """Return the stable model, and the tasks that it answers in place of `installed`."""
+        """Return the stable model, and the cameras that it answers in place of `installed`."""
         tasks = self._list_stable_tasks(self.selector)
         file = self.candidates.get(STABLE) if tasks and not self.is_on_canary else None
         return file, tasks if file else ()
@@ -92,7 +96,9 @@ class ModelPlanner:
 
     def _list_stable_tasks(self, selector: VariantSelector) -> tuple[int, ...]:
         restored = self._restored_task_indices - selector.task_indices
-        return tuple(sorted(restored.union(selector.stable_routes)))
+        if selector.task_indices:
+            restored -= {ALL_TASKS_CAMERA}
+        return tuple(sorted(restored.union(selector.stable_cameras)))
 
     def is_worth_finishing(self, fetch: Fetch) -> bool:
         """Return whether `fetch` is an earlier version of the model that the box needs now.
@@ -131,7 +137,7 @@ class ModelPlanner:
             target = selector.requested_variant
         if (version, variant) != (pointer.version, target if target in files else STABLE):
             return Fetch(files.get(target, files[STABLE]), False)
-        needed = [STABLE] if selector.stable_routes else []
+        needed = [STABLE] if selector.stable_cameras else []
         needed += selector.trial.variants if selector.trial else ()
         missing = (key for key in needed if key != variant and key not in self.candidates)
         return next((Fetch(files[key], True) for key in missing if is_selected), None)
@@ -142,7 +148,7 @@ class ModelPlanner:
         The installed file stays, because the server may not have read it yet. So does a file of
         the highest version, which bounds the version even if its content is corrupt.
         """
-        has_variants = self.pointer is not None and bool(self.pointer.variants)
+        has_variants = self.pointer is not None and len(self.pointer.models) > 1
         files = sorted(self.files - {*targets}, key=lambda file: (file == self.installed, file))
         kept_count = FILE_COUNT_MAX - max(len(targets), 1) if has_variants else 1
         self.files.difference_update(files[:-kept_count])

@@ -28,7 +28,7 @@ from mirabel.common.files import (
     write_atomically,
 )
 from mirabel.learning.model.model_files import decode_tensors, get_base_digest
-from mirabel.learning.model.spec import TASK_COUNT_MAX
+from mirabel.learning.variants.cameras import NAMED_CAMERAS
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +50,7 @@ class Selection(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     file: ModelFile
     stable: ModelFile | None = None  # these two are as in `Announcement`, and absent before 0.4.0
-    stable_task_indices: tuple[Annotated[int, msgspec.Meta(ge=0, lt=TASK_COUNT_MAX)], ...] = ()
+    stable_task_indices: tuple[Annotated[int, msgspec.Meta(ge=0, lt=NAMED_CAMERAS.stop)], ...] = ()
 
 
 def get_model_path(data_dir: Path, file: ModelFile) -> Path:

@@ -85,7 +85,8 @@ class BoxRoutes:
         lacks_witness = (
             report.witness_version is not None and report.witness_version < state.model.version
         )
-        pointer = await self._create_pointer(self._replica.view.get_head().current, identity)
+        current, checksum = self._replica.view.get_head().current, report.drift.reference_checksum
+        pointer = await self._create_pointer(current, identity, checksum)
         directive = Directive(
             round=state.round,
             remaining_s=state.remaining_s,
@@ -117,7 +118,9 @@ class BoxRoutes:
             )
         return create_json_reply(await self._create_pointer(stored, identity))
 
-    async def _create_pointer(self, version: StoredVersion, identity: Identity) -> ModelPointer:
+    async def _create_pointer(
+        self, version: StoredVersion, identity: Identity, reference_checksum: int | None = None
+    ) -> ModelPointer:
         if identity.role == "operator":
             return version.pointer
         table = (await self._replica.versions.read_details(version)).table
@@ -127,7 +130,9 @@ class BoxRoutes:
         if canary is not None and canary.created_version > self._tags_read_for_version:
             await registry.refresh_cache()
             self._tags_read_for_version = max(self._tags_read_for_version, canary.created_version)
-        return create_box_pointer(version, table, identity.name, registry.get_tags(identity.name))
+        return create_box_pointer(
+            version, table, identity.name, registry.get_tags(identity.name), reference_checksum
+        )
 
     async def _get_model(self, request: web.Request) -> web.StreamResponse:
         def find_key(stored: StoredModel, digest: str) -> BlobKey | None:

@@ -7,7 +7,8 @@ from typing import get_args
 
 from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry, split_usage
 from mirabel.coordinator.registry import BoxEntry
-from mirabel.wire.operator import BoxState, BoxSummary
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
+from mirabel.wire.operator import BoxState, BoxSummary, CameraSummary
 
 LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
 REFUSAL_RATE_MAX = 0.02
@@ -88,6 +89,25 @@ def _classify_reporting_box(
     return "refusing" if is_refusing else "serving"
 
 
+def summarize_cameras(record: BoxRecord, task_names: Sequence[str]) -> tuple[CameraSummary, ...]:
+    routes: dict[int | str, str] = {ALL_TASKS_CAMERA: "_all"}
+    routes.update(enumerate(task_names))
+    return tuple(
+        CameraSummary(routes.get(item.id, str(item.id)), item.state, item.variant)
+        for item in record.report.drift.cameras
+    )
+
+
+def group_cameras(records: Iterable[BoxRecord], task_names: Sequence[str]) -> dict[str, list[str]]:
+    """Return BOX/CAMERA for the cameras in each state other than `ok`."""
+    groups: dict[str, list[str]] = {}
+    for record in records:
+        if any(item.state != "ok" for item in record.report.drift.cameras):
+            for item in summarize_cameras(record, task_names):
+                groups.setdefault(item.state, []).append(f"{record.report.box_id}/{item.id}")
+    return {state: sorted(groups[state]) for state in sorted(groups.keys() - {"ok"})}
+
+
 def summarize_box(
     box_id: str,
     state: BoxState,
@@ -120,6 +140,7 @@ def summarize_box(
         ),
         error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
         label_count=labelled,
+        cameras=summarize_cameras(record, task_names),
         alarm_tasks=tuple(
             name
             for index, name in enumerate(task_names)

@@ -14,7 +14,11 @@ from mirabel.coordinator.explanation import (
     is_ended_by_command,
 )
 from mirabel.coordinator.mismatches import format_ids
-from mirabel.coordinator.monitoring.box_states import classify_boxes, find_learning_failures
+from mirabel.coordinator.monitoring.box_states import (
+    classify_boxes,
+    find_learning_failures,
+    group_cameras,
+)
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.coordinator.monitoring.telemetry import AgedReport, FleetTelemetry, Usage
 from mirabel.coordinator.registry import BoxEntry
@@ -255,6 +259,9 @@ class FleetMonitor:
             for box_id, record in self.telemetry.boxes.items()
             if record.report.refuses_label_ids
         )
+        records = self.telemetry.list_reporting_boxes(self.get_figures_time_s())
+        for state, camera_ids in group_cameras(records, self.task_names).items():
+            causes[f"cameras are {state}"] = camera_ids
         warnings = [f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids]
         reasons = [item.reason for item in self.rounds][-_SMALL_ROUND_COUNT:]
         if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:

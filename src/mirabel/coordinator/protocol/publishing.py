@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.records import Tasks
-from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX, Variant, VariantTable
+from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.checkpoints import has_source
 from mirabel.learning.variants.lifecycle import advance_variants
@@ -52,7 +52,7 @@ def add_canary(table: VariantTable, tag: str, version: int) -> tuple[int, Varian
             return True, False, int(item is not None), 0
         return item.canary_tag is None, True, item.trained_version, item.contributor_count
 
-    number = min(range(1, VARIANT_COUNT_MAX + 1), key=rank_number)
+    number = min(range(1, COMMON_VARIANT_COUNT + 1), key=rank_number)
     variants[number] = Variant(
         variant=number, created_version=version, trained_version=version, canary_tag=tag
     )

@@ -34,7 +34,8 @@ class VersionReader:
             retained = list(self._details.items())[1 - CACHED_DETAILS_COUNT_MAX :]
             self._details = dict(retained) | {version.details: details}
         measured, stored = self._measured, details.table.gate_reference
-        stored_digest = stored.data_digest if stored else None
+        is_complete = stored is not None and stored.input_reference is not None
+        stored_digest = stored.data_digest if stored and is_complete else None
         if measured and measured[0] == version.model and measured[1].data_digest != stored_digest:
             return replace(details, table=replace(details.table, gate_reference=measured[1]))
         return details
@@ -68,6 +69,7 @@ class VersionReader:
         reference = (await self.read_details(head.current)).table.gate_reference
         if (
             reference is None
+            or reference.input_reference is None
             or gate_data != self._measured_data
             # A rollback restores a reference that may describe earlier data.
             or (self._measured and self._measured[1].data_digest != reference.data_digest)

@@ -21,6 +21,7 @@ _VARIANT_REASONS = {
     "no_free_variant",
     "variant_evicted",
     "variant_restored",
+    "variant_exists",
     "too_few_contributors",
     "step_failed",
 }

@@ -81,7 +81,12 @@ class SimulatedBox:
         self._faults = UpdateFaults(conditions, context.model)
         self._server = SimulatedServer(context, versions, box_index)
         self._trainer = SimulatedTrainer(
-            context, versions, box_index, conditions, self._server.get_idle_units
+            context,
+            versions,
+            box_index,
+            conditions,
+            self._server.get_idle_units,
+            self._server.take_frames,
         )
         outages = select_outages(conditions.events, "box", "trainer")
         self._outages = sorted(outages, key=lambda outage: outage.start_s)  # those not yet begun
@@ -221,8 +226,8 @@ class SimulatedBox:
         self._serve_until(now_s)
         if now_s < self._resume_time_s:
             return
-        for camera, samples in self._server.take_samples():
-            self._selector.observe_frames(camera, samples, now_s)
+        for camera, times_s, frames in self._server.take_samples():
+            self._selector.observe_frames(camera, times_s, frames)
         period_s = self._context.scenario.round_period_s
         if is_flush_due(period_s, len(self._waiting_labels), now_s - self._flush_time_s):
             self._flush_state(now_s)

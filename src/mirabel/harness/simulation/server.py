@@ -1,11 +1,14 @@
 """A simulated box's answers, the labels that come back, and its demand counters."""
 
 import bisect
-from collections.abc import Iterator
+import math
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.box.cameras import RING_FRAME_COUNT_MAX
 from mirabel.box.storage.models import ModelFile
 from mirabel.harness.history.requests import (
     REQUEST_DTYPE,
@@ -22,12 +25,8 @@ from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.adaptation import AdaptedHeads
-from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
-from mirabel.learning.variants.signatures import (
-    FRAME_INTERVAL_S,
-    WINDOW_FRAME_COUNT,
-    list_sample_indices,
-)
+from mirabel.learning.variants.camera_monitor import TICK_FRAME_COUNT_MAX
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, SAMPLE_INTERVAL_S
 from mirabel.scheduling.demand import DemandReport
 
 
@@ -62,6 +61,9 @@ class SimulatedServer:
         self._stable_file: ModelFile | None = None
         self._stable_tasks: tuple[int, ...] = ()  # the cameras that it answers
         self._frames: list[tuple[Array, Array, Array]] = []  # cameras, times and rows; not sampled
+        self._rings = defaultdict[int, deque[tuple[float, int]]](
+            lambda: deque(maxlen=RING_FRAME_COUNT_MAX)
+        )
         self._requests: list[Requests] = []
         self._labels_in_flight: list[Label] = []
         self._labels: list[Label] = []
@@ -99,18 +101,26 @@ class SimulatedServer:
             self.model_file, self._stable_file, self._stable_tasks = file, stable_file, tasks
             self._trace.set_stable_tasks(tasks)
 
-    def take_samples(self) -> Iterator[tuple[int, Array]]:
-        """Yield each camera that has new frames, with samples of those."""
-        frames, self._frames, model = self._frames, [], self._context.model
+    def take_samples(self) -> Iterator[tuple[int, Array, Array]]:
+        """Yield each camera that has new frames, with its `CameraTable.take_samples`."""
+        frames, self._frames = self._frames, []
         if frames and self._context.policy.variants.enabled:
             routes, times_s, rows = map(np.concatenate, zip(*frames, strict=True))
             for route in np.unique(routes).tolist():
-                intervals = times_s[routes == route] // FRAME_INTERVAL_S
-                first = np.unique(intervals, return_index=True)[1][-WINDOW_FRAME_COUNT:]
-                inputs = self._context.pools.inputs[rows[routes == route][first]]
-                indices = list_sample_indices(model.spec.input_shape)
-                samples = inputs.reshape(len(inputs), -1).take(indices, axis=1)
-                yield route if route < model.task_count else ALL_TASKS_CAMERA, samples
+                indices = np.flatnonzero(routes == route)
+                indices = indices[np.unique(times_s[indices] // SAMPLE_INTERVAL_S, True)[1]]
+                camera = route if route < self._context.model.task_count else ALL_TASKS_CAMERA
+                self._rings[camera] += zip(times_s[indices], rows[indices], strict=True)
+                indices = indices[:: -math.ceil(len(indices) / TICK_FRAME_COUNT_MAX)][::-1]
+                yield camera, times_s[indices], self._context.pools.inputs[rows[indices]]
+
+    def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> Array:
+        """As `CameraTable.take_frames`, up to the last tick."""
+        samples = [
+            x for key, onset_s in onsets_s for x in self._rings.pop(key, ()) if x[0] >= onset_s
+        ]
+        frames: Array = self._context.pools.inputs[[row for _, row in sorted(samples)]]
+        return frames
 
     def replace_heads(self, heads: AdaptedHeads, now_s: float) -> None:
         self.serve_until(now_s)
@@ -210,7 +220,8 @@ class SimulatedServer:
             reply_times_s.repeat(answer_counts),
         )
         if self._stable_file:
-            is_stable = (routes[:, None] == self._stable_tasks).any(axis=1)
+            cameras = np.where(routes < model.task_count, routes, ALL_TASKS_CAMERA)
+            is_stable = (cameras[:, None] == self._stable_tasks).any(axis=1)
             is_stable &= ~is_mixed.repeat(answer_counts)
             variants[is_stable] = STABLE
             self._write_answers(answers, self._stable_file, arrivals, is_stable)

@@ -26,6 +26,8 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import select_outages
 from mirabel.harness.simulation.virtual_server import VirtualServer
 from mirabel.harness.traffic import WINDOW_S, Arrivals
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
+from mirabel.scheduling.arrivals import ALL_TASKS_ROUTE
 from mirabel.scheduling.meter import Meter
 from mirabel.scheduling.report_timing import get_tick_interval_s
 
@@ -109,7 +111,8 @@ class ServingTrace:
         self._server.core.has_drift = has_drift
 
     def set_stable_tasks(self, task_indices: tuple[int, ...]) -> None:
-        self._server.core.stable_cameras = task_indices
+        routes = (ALL_TASKS_ROUTE if item == ALL_TASKS_CAMERA else item for item in task_indices)
+        self._server.core.stable_cameras = tuple(routes)
 
     def _generate_window(self) -> None:
         start_s, traffic = self._window_count * WINDOW_S, self._context.traffic

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import select_outages
 from mirabel.harness.simulation.server import Label, build_examples
 from mirabel.harness.simulation.versions import VersionCache
+from mirabel.learning.model.backbone import Array
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.meter import IdleAccount
@@ -29,11 +30,13 @@ class SimulatedTrainer:
         box_index: int,
         conditions: BoxConditions,
         get_idle_units: Callable[[float], float],
+        take_frames: Callable[[Iterable[tuple[int, float]]], Array],
     ) -> None:
         self._context = context
         self._versions = versions
         self._conditions = conditions
         self._get_idle_units = get_idle_units
+        self._take_frames = take_frames
         self._seed = compute_learner_seed(format_box_id(box_index), box_index)
         outages = select_outages(conditions.events, "box", "trainer")
         self._can_restart = any(isinstance(outage, Crash) for outage in outages)
@@ -73,7 +76,9 @@ class SimulatedTrainer:
             self._core.add_labels(examples, time_s, first_position + np.arange(len(labels)))
 
     def run_next_step(self, now_s: float) -> TrainerMessage | None:
-        self._now_s = now_s
+        self._now_s, job = now_s, self._core.job
+        if job and job.stop_time_s is not None and job.focus.drifted_cameras:
+            self._core.add_frames(self._take_frames(job.focus.drifted_cameras))
         self.wake_time_s, message, has_run_step, _ = self._core.run_next_step(now_s)
         if has_run_step:
             self.training_s += self._device.get_step_duration_s(0.0)

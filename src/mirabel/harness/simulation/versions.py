@@ -56,7 +56,7 @@ class VersionCache:
         return ModelFile(version, STABLE, self._versions[version][0].model.digest)
 
     def create_pointer(self, version: int, box_id: str) -> ModelPointer:
-        return create_box_pointer(*self._versions[version], box_id, {})
+        return create_box_pointer(*self._versions[version], box_id, {}, reference_checksum=0)
 
     def compute_answers(self, digest: str, rows: Array, task_indices: Array) -> NDArray[np.int64]:
         """Return the answer to each pool row for its task, from the runtime that a box uses."""

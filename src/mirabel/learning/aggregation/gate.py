@@ -1,5 +1,6 @@
 """The check that a candidate model passes before it is committed."""
 
+import functools
 import hashlib
 import math
 from collections.abc import Sequence
@@ -14,6 +15,11 @@ from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import NO_LABEL
+from mirabel.learning.variants.signatures import (
+    REFERENCE_FRAME_COUNT,
+    create_reference,
+    describe_frames,
+)
 from mirabel.learning.variants.trials import compute_z_score
 
 # Bounds the time that the gate adds to a commit. The standard error is at most 1.1 points.
@@ -53,8 +59,18 @@ class ValidationGate:
         """Return `old` if it describes this data, and otherwise start again from `weights`."""
         # A reference that release 0.2.0 stored has no `outcomes`.
         if old and old.outcomes and old.data_digest == self._data_digest:
-            return old
+            return self._describe_inputs(old)
         return self._describe_outcomes(self._measure_outcomes(weights))
+
+    @functools.cached_property
+    def _input_reference(self) -> bytes:
+        step = max(len(self._inputs) // REFERENCE_FRAME_COUNT, 1)
+        inputs = self._inputs[::step]
+        return create_reference(describe_frames(inputs).statistics) if len(inputs) else b""
+
+    def _describe_inputs(self, reference: GateReference) -> GateReference:
+        inputs, trains_scales = self._input_reference, self._model.trains_scales
+        return replace(reference, input_reference=inputs, trains_scales=trains_scales)
 
     def get_data(self) -> LabelledData:
         """Return the rows that the gate measures."""
@@ -145,7 +161,8 @@ class ValidationGate:
     def _describe_outcomes(self, outcomes: Sequence[Array]) -> GateReference:
         accuracies = tuple(float(item.mean()) if len(item) else None for item in outcomes)
         bits = tuple(np.packbits(item).tobytes() for item in outcomes)
-        return GateReference(self._data_digest, accuracies, accuracies, bits, bits)
+        reference = GateReference(self._data_digest, accuracies, accuracies, bits, bits)
+        return self._describe_inputs(reference)
 
     def _select_labels(self, validation: LabelledData) -> None:
         parts: list[Array] = [np.empty((3, 0), np.int64)]

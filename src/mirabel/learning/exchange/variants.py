@@ -7,7 +7,9 @@ of them. docs/variants.md has the design.
 from mirabel.common.structs import Digest, Message
 
 STABLE = 0
-VARIANT_COUNT_MAX = 4
+VARIANT_COUNT_MAX = 8
+# A box of 0.4.0 cannot serve a higher number, so only founders that send signatures get one.
+COMMON_VARIANT_COUNT = 4
 # A step reveals its contributors' images. If it has fewer than this, only they may download it.
 PUBLIC_CONTRIBUTOR_COUNT_MIN = 3
 
@@ -27,7 +29,8 @@ class VariantPointer(Message, frozen=True, omit_defaults=True):
     contributor_count: int = 0
     error_rates: tuple[float | None, ...] = ()
     is_harmless: bool = False
-    checkpoint_of: int | None = None  # as `Checkpoint.variant`; a box does not need it
+    checkpoint_of: int | None = None  # as `Checkpoint.variant`
+    signature: bytes = b""
 
 
 class ModelPointer(Message, frozen=True):
@@ -40,12 +43,16 @@ class ModelPointer(Message, frozen=True):
     error_rates: tuple[float | None, ...] = ()  # as in `VariantTable`
     # The last version in which a publish, promote, rollback or restore replaced the models, or 0.
     command_version: int = 0
+    input_reference: bytes = b""  # as in `GateReference`; a directive omits one that the box has
+    trains_scales: bool = False  # as in `GateReference`
+    # Those above `COMMON_VARIANT_COUNT`, in a box's pointer. A box of 0.4.0 ignores this key.
+    further_variants: tuple[VariantPointer, ...] = ()
 
     @property
     def models(self) -> dict[int, VariantPointer]:
         """By variant, the stable model included."""
         stable = VariantPointer(STABLE, 0, self.digest, self.delta_base_digest)
-        return {item.variant: item for item in (stable, *self.variants)}
+        return {item.variant: item for item in (stable, *self.variants, *self.further_variants)}
 
     def list_kept_variants(self, version: int) -> set[int]:
         """Return the numbers that mean the same variant as they did in `version`."""
@@ -81,6 +88,7 @@ class Variant(Message, frozen=True, kw_only=True):
     canary_tag: str | None = None  # KEY=VALUE; a canary is never trained, evicted or offered
     excluded_box_ids: frozenset[str] = frozenset()  # the suspects of its returns to a checkpoint
     checkpoint: Checkpoint | None = None
+    signature: bytes = b""  # of its drift: the mean over its founders, as private as its steps
 
     def is_visible(self, box_id: str) -> bool:
         is_member = self.private_box_ids is None or box_id in self.private_box_ids
@@ -99,6 +107,9 @@ class GateReference(Message, frozen=True):
     # One bit per row: whether the stable model, and that best one, answers it correctly.
     outcomes: tuple[bytes, ...] = ()
     best_outcomes: tuple[bytes, ...] = ()
+    # The gate's frames, as a `SignatureSpace`. Releases before 0.5.0 stored none.
+    input_reference: bytes | None = None
+    trains_scales: bool = False  # such a model can learn a drift before any label arrives
 
 
 class VariantTable(Message, frozen=True):
@@ -109,6 +120,10 @@ class VariantTable(Message, frozen=True):
 
     variants: tuple[Variant, ...] = ()
     gate_reference: GateReference | None = None
+
+    @property
+    def input_reference(self) -> bytes:
+        return (self.gate_reference and self.gate_reference.input_reference) or b""
 
     @property
     def error_rates(self) -> tuple[float | None, ...]:

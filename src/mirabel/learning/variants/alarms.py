@@ -11,11 +11,11 @@ import numpy as np
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
-from mirabel.learning.variants.signatures import list_sample_indices
 from mirabel.scheduling.detection import RATIO_MIN, ErrorDetector
 
 # A frame repeats another if they differ by under this fraction of its own contrast.
 _REPEAT_DIFFERENCE_MAX = 0.25
+_SAMPLE_VALUE_COUNT = 768  # of each frame, for that comparison
 # A larger change in the gate's accuracy comes from other gate data or another model.
 _GATE_CHANGE_MAX = 0.04
 
@@ -26,14 +26,20 @@ class TaskAlarms:
         self._rated_version = 0  # that they describe
         self._served = ModelPointer(0, "").models[STABLE]
         self.detectors: list[ErrorDetector] = []
+        self.input_tasks = frozenset[int]()  # the selector sets those whose cameras alarm
         # By task. They only estimate the served variant's error rate, while it states none.
         self._variant_estimators = defaultdict[int, ErrorDetector](partial(ErrorDetector, False))
         self._labelled_versions: dict[int, int] = {}  # by task: the newest that has had a label
+        self._trains_scales = False
         self._command_version = 0  # the highest of any pointer
         self._switch_version = 0  # in which the box last moved to another variant
 
     def list_tasks(self) -> tuple[int, ...]:
-        """Return the tasks that alarm."""
+        """Return the tasks that alarm. Inputs count if an early round could learn from them."""
+        input_tasks = self.input_tasks if self._trains_scales else ()
+        return tuple(sorted({*input_tasks, *self.list_labelled_tasks()}))
+
+    def list_labelled_tasks(self) -> tuple[int, ...]:
         return tuple(task for task, item in enumerate(self.detectors) if item.is_alarmed)
 
     def accept_pointer(self, pointer: ModelPointer, variant: int, task_count: int) -> None:
@@ -60,7 +66,7 @@ class TaskAlarms:
             if is_replaced:  # the gate may not have measured the replaced model's fault
                 self.detectors[task].reset_scores()
         if pointer.error_rates:
-            self._rated_version = pointer.version
+            self._rated_version, self._trains_scales = pointer.version, pointer.trains_scales
 
     def observe_labels(
         self, examples: Examples, drifted: Collection[int], stable: Collection[int], now_s: float
@@ -104,8 +110,9 @@ def _find_repeats(examples: Examples) -> Array:
     Consecutive frames of a video are right or wrong together, so they are one piece of evidence.
     """
     order = examples.task_indices.argsort(kind="stable")
-    indices = list_sample_indices(shape := examples.inputs.shape[1:])
-    samples = examples.inputs.reshape(-1, math.prod(shape))[:, indices][order].astype(np.float32)
+    size = math.prod(examples.inputs.shape[1:])
+    step = size // _SAMPLE_VALUE_COUNT | 1
+    samples = examples.inputs.reshape(-1, size)[order, ::step].astype(np.float32)
     with np.errstate(all="ignore"):
         differences = np.diff(samples, axis=0).std(axis=1)
         is_similar = differences < _REPEAT_DIFFERENCE_MAX * samples[1:].std(axis=1)

@@ -13,7 +13,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirabel.learning.exchange.updates import TrainingRecord
-from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX, Checkpoint, Variant
+from mirabel.learning.exchange.variants import (
+    COMMON_VARIANT_COUNT,
+    VARIANT_COUNT_MAX,
+    Checkpoint,
+    Variant,
+)
 
 _VOTER_COUNT_MIN = 2
 # In versions. A box still has the file of a checkpoint this old, so a trial costs no download.
@@ -41,7 +46,8 @@ def estimate_error(records: Sequence[TrainingRecord], tasks: Sequence[int]) -> E
     """Return the median over the boxes with labels for `tasks`, which one box cannot set."""
     counts = np.array([(item.wrong_counts, item.example_counts) for item in records])
     wrong_counts, label_counts = counts[:, :, list(tasks)].sum(axis=2).T
-    if not (has_labels := label_counts > 0).any():
+    # The stable model answered the frames of late labels.
+    if not (has_labels := (label_counts > 0) & [not item.is_late for item in records]).any():
         return None
     rates = np.minimum(wrong_counts[has_labels] / label_counts[has_labels], 1)
     label_count = np.median(label_counts[has_labels]) * len(rates)
@@ -125,6 +131,7 @@ def advance_checkpoints(
             is_harmless=old[step.parent].is_harmless,
             private_box_ids=old[step.parent].private_box_ids,
             excluded_box_ids=entry.excluded_box_ids,
+            signature=entry.signature,
             checkpoint=Checkpoint(source, step.parent_error.rate, box_ids, step.suspect_box_id),
         )
     return tuple(variants[number] for number in sorted(variants)), copies
@@ -143,11 +150,13 @@ def _find_number(
     for number, item in variants.items():
         if item.checkpoint and item.checkpoint.variant == source and has_source(item, variants):
             return None if number in used_numbers else number
-    free = [number for number in range(VARIANT_COUNT_MAX, 0, -1) if number not in variants]
+    number_max = COMMON_VARIANT_COUNT if source <= COMMON_VARIANT_COUNT else VARIANT_COUNT_MAX
+    free = [number for number in range(number_max, 0, -1) if number not in variants]
     abandoned = [
         number
         for number, item in variants.items()
         if item.private_box_ids is not None
+        and number <= number_max
         and number not in used_numbers
         and version - item.trained_version > _UNUSED_VERSION_COUNT
     ]

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from mirabel.learning.exchange.sketches import decode_sketches
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
+    COMMON_VARIANT_COUNT,
     PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
     VARIANT_COUNT_MAX,
@@ -22,6 +23,12 @@ from mirabel.learning.exchange.variants import (
 )
 from mirabel.learning.variants.checkpoints import find_returns, restore_entry
 from mirabel.learning.variants.clustering import cluster_sketches, find_agreeing_rows
+from mirabel.learning.variants.founding import (
+    FOUNDING_LABEL_COUNT_MIN,
+    average_signatures,
+    find_scattered_variants,
+    group_by_signature,
+)
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
 # After this many rounds with no step, a public variant's few contributors continue it in private.
@@ -90,14 +97,23 @@ def route_updates(
         groups[saved] = _Group(saved, [])
     forks = []
     for number in (STABLE, *variants) if can_fork else ():
-        variant = variants.get(number)
+        variant, group = variants.get(number), groups[number]
+        claims = {
+            key: updates.summaries[key].record
+            for key in group.box_ids
+            if key in updates.contributor_ids
+        }
+        founders, refusals = group_by_signature(table, variant, claims, updates.shares_small_steps)
+        rejected |= refusals
+        forks += _remove_forks(group, [_Group(group.parent, box_ids, True) for box_ids in founders])
+        group.box_ids[:] = [key for key in group.box_ids if key not in refusals]
         forks += _split_group(groups[number], updates, variant.private_box_ids if variant else None)
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
-        rejected |= _assign_number(variants, groups, fork)
+        rejected |= _assign_number(variants, groups, fork, updates)
     for number, variant in variants.items():
         if can_fork and variant.private_box_ids is None and not groups[number].is_new:
             for fork in _fork_stalled_group(groups[number], updates, variant, version):
-                rejected |= _assign_number(variants, groups, fork)
+                rejected |= _assign_number(variants, groups, fork, updates)
     routes = {}
     for number, group in groups.items():
         contributor_ids = frozenset(key for key in group.box_ids if key in updates.contributor_ids)
@@ -115,11 +131,20 @@ def route_updates(
                 excluded_ids = variants[group.parent].excluded_box_ids
                 entry = replace(entry, excluded_box_ids=excluded_ids)
             entry = _add_drifted_tasks(entry, records, parent_tasks)
+            if not entry.signature:
+                own = [updates.summaries[key].record for key in sorted(contributor_ids)]
+                is_shared = entry.private_box_ids is None and not updates.shares_small_steps
+                entry = replace(entry, signature=average_signatures(own, is_shared))
         is_public = entry is None or entry.private_box_ids is None
         if is_public and _is_private_step(contributor_ids, updates):
             rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
         elif group.box_ids:
             routes[number] = Route(group.parent, group.box_ids, entry)
+    entries = [route.entry for route in routes.values() if route.entry]
+    for entry in find_scattered_variants(table, entries):
+        # Their boxes return to the stable model, alarm, and found one variant in the next round.
+        withdrawn = replace(entry, private_box_ids=frozenset(), assigned_box_ids=frozenset())
+        routes[entry.variant] = routes[entry.variant]._replace(entry=withdrawn)
     restored = {saved: variants[key] for key, saved in returns.items() if not groups[key].is_new}
     return Routing(routes, rejected, restored)
 
@@ -194,7 +219,12 @@ def _fork_stalled_group(
     # The first boxes on a checkpoint wait for the others to try it.
     if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN and variant.checkpoint is None:
         is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-    if not (is_stalled and _is_private_step(box_ids, updates)):
+    # A few labels do more in the shared variant, where they wait for those of other boxes.
+    records = [updates.summaries[key].record for key in box_ids]
+    label_count = sum(sum(item.example_counts) for item in records if not item.is_late)
+    if label_count < FOUNDING_LABEL_COUNT_MIN or not (
+        is_stalled and _is_private_step(box_ids, updates)
+    ):
         return []
     return _remove_forks(group, [_Group(group.parent, box_ids, True, is_continuation=True)])
 
@@ -206,7 +236,7 @@ def _remove_forks(group: _Group, forks: list[_Group]) -> list[_Group]:
 
 
 def _assign_number(
-    variants: Mapping[int, Variant], groups: dict[int, _Group], fork: _Group
+    variants: Mapping[int, Variant], groups: dict[int, _Group], fork: _Group, updates: RoundUpdates
 ) -> dict[str, str]:
     """Give `fork` the number in least use, if it has more boxes. Return the rejected updates."""
 
@@ -228,7 +258,9 @@ def _assign_number(
             if item.private_box_ids is None and item.checkpoint is None
         }
         kept |= public if len(public) < len(variants) else {fork.parent}
-    number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - kept, key=rank_number)
+    has_signatures = all(updates.summaries[key].record.signature for key in fork.box_ids)
+    number_max = VARIANT_COUNT_MAX if has_signatures else COMMON_VARIANT_COUNT
+    number = min(set(range(1, number_max + 1)) - kept, key=rank_number)
     if count_boxes(number) < (1 if fork.is_continuation else len(fork.box_ids)):
         evicted, groups[number] = groups[number], fork
         return dict.fromkeys(evicted.box_ids, "variant_evicted")
@@ -259,7 +291,8 @@ def _update_entry(
     if entry.private_box_ids is not None and contributor_ids:
         entry = replace(entry, private_box_ids=contributor_ids)
     # Every box with a label for the task counts equally, whatever count it claims.
-    counts = np.ma.masked_equal([record.example_counts for record in records], 0)
+    # The stable model answered the frames of late labels.
+    counts = np.ma.masked_equal([np.multiply(x.example_counts, not x.is_late) for x in records], 0)
     rates = np.minimum([record.wrong_counts for record in records] / counts, 1).mean(axis=0)
     entry = replace(entry, trained_version=version, contributor_count=len(contributor_ids))
     error_rates = tuple(rates.round(3).tolist())

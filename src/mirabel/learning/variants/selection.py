@@ -1,12 +1,11 @@
 """Which variant a box serves, and for which cameras: inputs choose, and labels check.
 
 The selector has no clock and runs no model. Its caller passes in frames, labels and the results of
-trials, and acts on `requested_variant`, `trial` and `stable_routes`. A camera is a task's
-index, or `ALL_TASKS_CAMERA`. docs/variants.md lists the rules.
+trials, and acts on `requested_variant`, `trial` and `stable_cameras`. Frames are evidence about a
+camera, and labels about a task. docs/variants.md lists the rules.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple, get_args
 
@@ -17,24 +16,27 @@ from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
-from mirabel.learning.variants.signatures import (
-    SignatureMemory,
-    list_sample_indices,
-)
+from mirabel.learning.variants.input_matching import Camera, InputMatcher, select_one_drift
+from mirabel.learning.variants.late_labels import LabelFilter, LateLabels, encode_distance_function
+from mirabel.learning.variants.signatures import describe_frames, encode_signature
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
-from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SUSPECTED_SCORE
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SCORE_MAX, SUSPECTED_SCORE
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
 _TRIAL_SCORE_MIN = 9.0  # above an alarm's, since any model may win on the rows of a false one
 _TRIAL_TIMEOUT_S = 6.0
 _TRIAL_INTERVAL_S = 30.0
-# A variant's signature follows a slow end of its drift, so it cannot rule out a trial for good.
+# Labels check a variant whose inputs are present this rarely, once the stable model has lost.
 _STABLE_TRIAL_INTERVAL_MAX_S = 900.0
+# An input drift that has made no variant by then is harmless or cannot be learned without labels.
+_INPUT_ALARM_TIMEOUT_S = 600.0
+_FILTERED_CAMERA_COUNT_MAX = 40  # bounds the size of a `TrainingFocus`
 _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
-_TASK_TRIAL_LABEL_COUNT = 16  # for each trial of a task that moved with no evidence of its own
+# For each trial of a task that moved with no evidence of its own, or whose inputs give none.
+_TASK_TRIAL_LABEL_COUNT = 16
 
-Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn"]
+Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn", "late_labels"]
 SWITCH_REASONS: tuple[Reason, ...] = get_args(Reason)
 
 
@@ -52,6 +54,9 @@ class TrainingFocus(NamedTuple):
     clean_task_indices: tuple[int, ...] = ()  # on cameras without the drift that it is learning
     variant_task_indices: tuple[int, ...] = ()  # as `VariantSelector.task_indices`
     drifted_cameras: tuple[tuple[int, float], ...] = ()  # by their inputs, each with its onset
+    signature: bytes = b""  # these two are as in `TrainingRecord`
+    is_late: bool = False
+    label_filter: LabelFilter = LabelFilter()
 
     @property
     def is_alarmed(self) -> bool:
@@ -70,7 +75,13 @@ class VariantSelector:
         self._task_count = task_count
         self._models = ModelPointer(0, "").models
         self._requested: Switch | None = None
-        self._cameras = defaultdict[int, SignatureMemory](SignatureMemory)
+        self.inputs = InputMatcher()
+        self._cameras = self.inputs.cameras
+        self._clean_cameras = frozenset[int]()  # whose inputs are not those of the served variant
+        self._alarmed_cameras: list[int] = []  # of the one drift that the box is to learn
+        self._has_new_input_alarm = False
+        self._late = LateLabels()
+        self._late_variant: int | None = None  # set while the box trains on late labels
         self._onsets_s: dict[int, float] = {}
         # For each of `task_indices` that has shown no drift: its labels since its last trial.
         self._assumed_label_counts: dict[int, int] = {}
@@ -103,12 +114,27 @@ class VariantSelector:
 
     @property
     def stable_task_indices(self) -> tuple[int, ...]:
-        """Those of `stable_routes` that have had a frame."""
-        return tuple(task for task in self.stable_routes if task in self._cameras)
+        """The tasks that have had a frame, and that the stable model answers beside a variant."""
+        stable_cameras = self._cameras.keys() & self.stable_cameras
+        return tuple(sorted(self._collect_tasks(stable_cameras) - self.task_indices))
+
+    @property
+    def stable_cameras(self) -> tuple[int, ...]:
+        """`stable_routes`, and the other cameras that the variant must not answer."""
+        others = {key for key in self._cameras if self.get_camera_model(key) == STABLE}
+        others = {key for key in others if key >= ALL_TASKS_CAMERA or key in self.task_indices}
+        if not self.task_indices:
+            others.add(ALL_TASKS_CAMERA)
+        return () if self.variant == STABLE else tuple(sorted(others.union(self.stable_routes)))
 
     @property
     def has_drift(self) -> bool:
-        return self.variant != STABLE or bool(self.alarms.list_tasks())
+        has_alarm = self._has_new_input_alarm or bool(self.alarms.list_labelled_tasks())
+        return self.variant != STABLE or self._late_variant is not None or has_alarm
+
+    def get_camera_model(self, camera: int) -> int:
+        is_clean = self.task_indices.isdisjoint(self._list_camera_tasks(camera))
+        return STABLE if is_clean or camera in self._clean_cameras else self.variant
 
     def take_switches(self) -> list[Switch]:
         """Return the switches since the last call."""
@@ -116,14 +142,28 @@ class VariantSelector:
         return switches
 
     def get_focus(self) -> TrainingFocus:
-        detectors = self.alarms.detectors
-        tasks, drifted = range(len(detectors)), self.task_indices.union(self.alarms.list_tasks())
-        has_clean_cameras = drifted and ALL_TASKS_CAMERA not in self._cameras
+        detectors, is_late = self.alarms.detectors, self._late_variant is not None
+        needed = self._late.task_indices if is_late else self.task_indices
+        certain = needed if is_late and self._late_variant != self.variant else set[int]()
+        if self._late_variant == STABLE:
+            certain = needed
+        certain |= self.alarms.input_tasks
+        tasks, drifted = range(len(detectors)), needed.union(self._list_alarmed_tasks())
+        has_clean_cameras = drifted and all(
+            len(self._list_camera_tasks(x)) < 2 for x in self._cameras
+        )
+        cameras = self._alarmed_cameras or self._list_confirmed_cameras()
+        statistics = self._late.statistics if is_late else self._compute_drift_statistics(drifted)
+        is_overruled = any(map(self.inputs.is_overruled, self._select_cameras(drifted).values()))
         return TrainingFocus(
-            tuple(int(item.score) for item in detectors),
+            tuple(int(SCORE_MAX if task in certain else detectors[task].score) for task in tasks),
             tuple(self._onsets_s.get(task, -math.inf) for task in tasks),
             tuple(task for task in tasks if has_clean_cameras and task not in drifted),
-            tuple(sorted(self.task_indices)),
+            tuple(sorted(needed)),
+            tuple((key, self._cameras[key].onset_s) for key in cameras),
+            b"" if statistics is None or is_overruled else encode_signature(statistics),
+            is_late,
+            self._create_label_filter(),
         )
 
     def start_model(self, pointer: ModelPointer, variant: int, now_s: float) -> None:
@@ -134,8 +174,9 @@ class VariantSelector:
         # A tag for a canary changes the models within a version.
         if pointer.version != self.version or pointer.models.keys() != self._models.keys():
             self._requested, self.trial, self._tried_tasks = None, None, ()
-            for memory in self._cameras.values():
-                memory.retain_models(kept)
+            self.inputs.accept_offers(tuple(pointer.models.values()), kept)
+        self.inputs.accept_reference(pointer.input_reference)
+        self.inputs.follows_drifts = not pointer.trains_scales
         self.version, self.variant, self._models = pointer.version, variant, pointer.models
         self._task_count = max(self._task_count, len(pointer.error_rates))
         self.alarms.accept_pointer(pointer, variant, self._task_count)
@@ -147,52 +188,38 @@ class VariantSelector:
                 tasks = self._select_tasks(variant, since_s)
                 if is_booting:
                     tasks -= self.restored_clean_tasks
-                switch = Switch(variant, tasks or self._list_variant_tasks(variant), reason)
+                tasks = tasks or self._list_variant_tasks(variant)
+                is_late = self._late_variant is not None
+                switch = Switch(variant, frozenset() if is_late else tasks, reason)
             self._apply_switch(switch, switch.task_indices | self.task_indices, now_s)
 
-    def observe_frames(self, camera: int, samples: Array, now_s: float) -> None:
-        """`samples` is as in `SignatureMemory.add_frames`."""
-        memory, tasks = self._cameras[camera], self._list_camera_tasks(camera)
-        memory.add_frames(samples)
-        if self._requested is not None:
-            return
-        current = self._get_camera_model(camera)
-        match = memory.find_match(current)
-        if match == current:
-            detectors = self.alarms.detectors
-            if all(item.score < SUSPECTED_SCORE for i, item in enumerate(detectors) if i in tasks):
-                memory.record_signature(current, now_s)
-        elif match == STABLE:
-            kept = self._list_confirmed_tasks() - tasks
-            self._request_switch(Switch(self.variant if kept else STABLE, kept, "inputs"), now_s)
-        elif match == self.variant or self.task_indices <= tasks:
-            self._request_switch(Switch(match, self.task_indices | tasks, "inputs"), now_s)
+    def observe_frames(self, camera: int, times_s: Array, frames: Array) -> None:
+        """Open a named camera with `inputs.open_camera` first."""
+        entry = self._cameras.get(camera) or self.inputs.open_camera(camera)
+        self.inputs.add_frames(entry, times_s, frames)
 
     def observe_labels(self, examples: Examples, now_s: float) -> None:
+        if space := self.inputs.space:
+            present = [item.view.position for item in self._cameras.values() if item.view]
+            known = list(self.inputs.positions.values())
+            statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
+            is_late = self._late.add_labels(space, statistics, tasks, present, known, now_s)
+            examples = examples.select_rows(~is_late)
         self.alarms.observe_labels(examples, self.task_indices, self.stable_task_indices, now_s)
-        drifted = self.task_indices.union(self.alarms.list_tasks())
+        drifted = self.task_indices.union(self._list_alarmed_tasks())
         self._untried_label_count += sum(task in drifted for task in examples.task_indices.tolist())
         for task in self._assumed_label_counts:
             is_counted = (examples.task_indices == task) & (examples.variants == self.variant)
             self._assumed_label_counts[task] += int(is_counted.sum())
-        detectors = self.alarms.detectors
-        suspected = {task for task, item in enumerate(detectors) if item.score >= SUSPECTED_SCORE}
-        for camera, memory in self._cameras.items():
-            tasks = suspected & self._list_camera_tasks(camera) - self.task_indices
-            if not tasks:
-                memory.clear_labelled_frames()
-            elif len(inputs := examples.inputs[np.isin(examples.task_indices, [*tasks])]):
-                indices = list_sample_indices(inputs.shape[1:])
-                memory.add_labelled_frames(inputs.reshape(len(inputs), -1)[:, indices])
-                for task in tasks if memory.has_model_for_ended_drift() else ():
-                    detectors[task].reset_scores()
 
     def review_choice(self, now_s: float) -> None:
-        """Act on the alarms. Call this after new labels, and regularly."""
+        """Act on the inputs and the alarms. Call this after new frames or labels, and regularly."""
         for detector in self.alarms.detectors:
             detector.expire_scores(now_s)
-        alarmed = self.alarms.list_tasks()
-        for task in alarmed:
+        self._review_inputs(now_s)
+        self._review_late_labels(now_s)
+        alarmed = self.alarms.list_labelled_tasks()
+        for task in {*alarmed} - self.alarms.input_tasks:
             self._onsets_s[task] = self.alarms.detectors[task].onset_s
         if self._requested is not None:
             return
@@ -210,7 +237,13 @@ class VariantSelector:
         self.trial = None
         error_rate_max = self.alarms.predict_stable_error(trial.task_indices) + _STABLE_EXCESS_MAX
         # Matching a young variant is not enough: the stable model would be trained on the drift.
-        scores = [s for s in result.scores if s.variant != STABLE or s.error_rate <= error_rate_max]
+        scores = [
+            item
+            for item in result.scores
+            if item.variant != STABLE
+            or item.error_rate <= error_rate_max
+            or item.z_score >= _Z_SCORE_MIN
+        ]
         if trial == self._task_trial:
             (task,) = trial.task_indices
             if any(score.z_score >= 0 for score in scores):
@@ -230,12 +263,77 @@ class VariantSelector:
             best = min(winners, key=lambda score: score.error_rate)
             self._request_variant(best.variant, trial, "labels", now_s)
 
+    def _review_inputs(self, now_s: float) -> None:
+        """Move each camera to the model that its inputs match. A box serves one variant."""
+        models = {key: self.get_camera_model(key) for key in self._cameras}
+        matches = {
+            key: self.inputs.match_camera(camera, models[key])
+            for key, camera in self._cameras.items()
+            if camera.view is not None
+        }
+        if self._requested is None and any(models[key] != item for key, item in matches.items()):
+            self._follow_matches(matches, now_s)
+        # Only the drift of the model that the box trains can be learned.
+        unmatched = [
+            camera
+            for key, camera in self._cameras.items()
+            if camera.is_unmatched and camera.monitor.find_fault(now_s) is None
+            if not self.task_indices or self.get_camera_model(key) != STABLE
+        ]
+        alarmed = {id(camera) for camera in select_one_drift(unmatched)}
+        self._alarmed_cameras = [key for key, item in self._cameras.items() if id(item) in alarmed]
+        self.alarms.input_tasks = self._collect_tasks(self._alarmed_cameras)
+        onset_s = min((self._cameras[x].onset_s for x in self._alarmed_cameras), default=-math.inf)
+        self._onsets_s |= dict.fromkeys(self.alarms.input_tasks, onset_s)
+        self._has_new_input_alarm = now_s < onset_s + _INPUT_ALARM_TIMEOUT_S
+
+    def _follow_matches(self, matches: dict[int, int], now_s: float) -> None:
+        users = [key for key, item in matches.items() if item == self.variant != STABLE]
+        confirmed = [
+            key
+            for key in users
+            if self._cameras[key].is_drifted
+            or self._cameras[key].is_confirmed
+            or self._list_camera_tasks(key).isdisjoint(self._assumed_label_counts)
+            or self.get_camera_model(key) == STABLE
+        ]
+        others = [item for item in matches.values() if item not in (STABLE, self.variant)]
+        variant = self.variant if confirmed else next(iter(others), STABLE)
+        cameras = [key for key, item in matches.items() if item == variant != STABLE]
+        tasks = self._collect_tasks(cameras)
+        if variant == self.variant:
+            self._clean_cameras = frozenset(matches.keys() - cameras)
+            tasks |= self.task_indices - self._collect_tasks(matches)
+        if (variant, tasks) != (self.variant, self.task_indices):
+            self._request_switch(Switch(variant, tasks, "inputs"), now_s)
+
+    def _review_late_labels(self, now_s: float) -> None:
+        """A box with no drift of its own trains the model that its late labels are for."""
+        late, space, previous = self._late, self.inputs.space, self._late_variant
+        is_training = previous == self.variant != STABLE
+        late.record_model(self._models[self.variant].digest if is_training else None, now_s)
+        is_needed = self._requested is not None and bool(self._requested.task_indices)
+        if self.task_indices or self._list_alarmed_tasks() or is_needed:
+            late.clear_drift()
+        self._late_variant = None
+        if late.statistics is not None and space is not None:
+            positions = self.inputs.positions.items()
+            sources = {key: item for key, item in positions if not self._models[key].checkpoint_of}
+            self._late_variant = late.find_variant(space, sources)
+        if (previous is None) != (self._late_variant is None) and not self._list_alarmed_tasks():
+            self._onsets_s = dict.fromkeys(range(self._task_count), now_s)
+        variant = self._late_variant or STABLE
+        if self._requested is None and not self.task_indices and variant != self.variant:
+            self._request_switch(Switch(variant, frozenset(), "late_labels"), now_s)
+
     def _plan_trial(self, is_certain: bool, now_s: float) -> None:
         detectors, is_stable = self.alarms.detectors, self.variant == STABLE
         served_tasks = range(len(detectors)) if is_stable else sorted(self.task_indices)
         tasks = tuple(task for task in served_tasks if detectors[task].score >= _TRIAL_SCORE_MIN)
         is_due = now_s >= self._tried_at_s + _TRIAL_INTERVAL_S and self.trial is None
-        is_due &= self._untried_label_count >= TRIAL_ROW_COUNT
+        is_confirmed = bool(self._list_confirmed_cameras())
+        label_count_min = TRIAL_ROW_COUNT if is_confirmed or tasks else _TASK_TRIAL_LABEL_COUNT
+        is_due &= self._untried_label_count >= label_count_min
         if tasks != self._tried_tasks:
             self._tried_tasks, self.trial, is_due = tasks, None, bool(tasks)
         if self.trial and is_stable and is_certain and now_s >= self._tried_at_s + _TRIAL_TIMEOUT_S:
@@ -251,7 +349,7 @@ class VariantSelector:
             tasks, since_s = tuple(sorted(self.task_indices)), self._tried_at_s
             larger = self._list_other_variants(tasks, self._models[self.variant].contributor_count)
             has_lost = now_s < self._stable_lost_at_s + _STABLE_TRIAL_INTERVAL_MAX_S
-            variants = [] if is_stable or (has_lost and self._list_confirmed_tasks()) else [STABLE]
+            variants = [] if is_stable or (has_lost and is_confirmed) else [STABLE]
             variants += [variant for variant in larger if variant not in self._beaten_variants]
         if variants:
             self.trial = Trial(self.version, tuple(variants), tasks, since_s, now_s)
@@ -262,7 +360,9 @@ class VariantSelector:
         if self._task_trial and now_s < self._task_trial.created_at_s + _TRIAL_INTERVAL_S:
             return
         counts = self._assumed_label_counts
-        task = max(filter(self._cameras.__contains__, counts), key=counts.__getitem__, default=None)
+        task = max(
+            sorted(self._list_single_tasks() & counts.keys()), key=counts.__getitem__, default=None
+        )
         if task is None or counts[task] < _TASK_TRIAL_LABEL_COUNT or len(self.task_indices) < 2:
             return
         counts[task] = 0
@@ -275,12 +375,13 @@ class VariantSelector:
 
     def _select_tasks(self, variant: int, since_s: float) -> frozenset[int]:
         """Return the variant's tasks, except a camera whose labels `since_s` show no drift."""
-        detectors = self.alarms.detectors
+        detectors, single_tasks = self.alarms.detectors, self._list_single_tasks()
         return frozenset(
             task
             for task in self._list_variant_tasks(variant)
             if task in self.task_indices
-            or task not in self._cameras
+            or task in self.alarms.input_tasks
+            or task not in single_tasks
             or detectors[task].labelled_at_s < since_s
             or detectors[task].score >= SUSPECTED_SCORE
         )
@@ -290,28 +391,51 @@ class VariantSelector:
         if switch.variant == self.variant:
             self._apply_switch(switch, switch.task_indices ^ self.task_indices, now_s)
 
-    def _apply_switch(self, switch: Switch, moved_tasks: Iterable[int], now_s: float) -> None:
+    def _apply_switch(self, switch: Switch, moved_tasks: Collection[int], now_s: float) -> None:
         added = set() if switch.reason == "inputs" else switch.task_indices - self.task_indices
         assumed = {task for task in added if self.alarms.detectors[task].score < SUSPECTED_SCORE}
         assumed |= self._assumed_label_counts.keys() & switch.task_indices
         self._assumed_label_counts = dict.fromkeys(sorted(assumed), 0)
+        detectors = self.alarms.detectors
+        labelled = {task for task, item in enumerate(detectors) if item.score >= SUSPECTED_SCORE}
+        labelled |= self.task_indices & {*moved_tasks}
         self.task_indices, self._requested, self.trial = switch.task_indices, None, None
+        self._assign_cameras(switch, labelled & {*moved_tasks})
         for task in moved_tasks:
             if switch.reason == "inputs" or task not in switch.task_indices:
-                self._onsets_s[task] = now_s
+                cameras = self._select_cameras({task} & switch.task_indices).values()
+                onsets_s = (camera.onset_s for camera in cameras if camera.is_drifted)
+                self._onsets_s[task] = max(onsets_s, default=now_s)
             # On a variant that was not trained for the task, its alarm stands, and founds another.
             if task not in switch.task_indices or task in self._models[self.variant].task_indices:
                 self.alarms.detectors[task].reset_scores()
-        # Labels of the present conditions overrule a signature, which would undo the switch.
-        follows_labels = switch.reason not in ("inputs", "withdrawn")
-        for camera, memory in self._cameras.items():
-            model = self._get_camera_model(camera)
-            if not follows_labels or (model != STABLE and memory.record_ended_drift(model)):
-                continue
-            if memory.find_match(model) != model:
-                memory.retain_models(())
         self._reset_trials(now_s)
+        if switch.reason in ("inputs", "assigned"):  # no label has compared the two models yet
+            self._stable_lost_at_s = -math.inf
         self._switches.append(switch)
+
+    def _assign_cameras(self, switch: Switch, labelled_tasks: Collection[int]) -> None:
+        """Labels overrule the inputs of a task, unless one of its cameras explains them."""
+        inputs, cameras = self.inputs, self._select_cameras(switch.task_indices)
+        clean = {key for key, x in cameras.items() if not inputs.match_camera(x, switch.variant)}
+        for task in labelled_tasks if switch.reason in ("labels", "untested", "assigned") else ():
+            own = self._select_cameras({task})
+            if switch.reason == "assigned":  # a round has passed, in which the drift may have ended
+                own = {key: camera for key, camera in own.items() if camera.is_drifted}
+            if task not in switch.task_indices:
+                for key in own.keys() - cameras.keys() if switch.reason == "labels" else ():
+                    inputs.overrule_camera(own[key], STABLE)
+                continue
+            for key in own.keys() if own.keys() <= clean else own.keys() - clean:
+                inputs.overrule_camera(own[key], switch.variant)
+                clean.discard(key)
+        # A task whose only cameras are clean leaves the variant at the next review.
+        kept_tasks = self._collect_tasks(cameras.keys() - clean)
+        self._clean_cameras = frozenset(
+            x for x in clean if self._list_camera_tasks(x) <= kept_tasks
+        )
+        if switch.variant != STABLE:
+            self._alarmed_cameras, self.alarms.input_tasks = [], frozenset()
 
     def _list_other_variants(self, tasks: Collection[int], above_count: int = -1) -> list[int]:
         offers = sorted(self._models.values(), key=lambda item: -item.contributor_count)
@@ -324,22 +448,61 @@ class VariantSelector:
         ]
 
     def _list_variant_tasks(self, variant: int) -> frozenset[int]:
-        tasks = self._models[variant].task_indices + self.alarms.list_tasks()
+        tasks = self._list_alarmed_tasks().union(self._models[variant].task_indices)
         return frozenset(task for task in tasks if variant != STABLE and task < self._task_count)
 
-    def _list_confirmed_tasks(self) -> frozenset[int]:
-        """Return the tasks whose inputs are clearly still those of the served variant."""
-        return self.task_indices.intersection(
-            task
-            for camera, memory in self._cameras.items()
-            if memory.prefers_model(self.variant, STABLE)
-            for task in self._list_camera_tasks(camera)
+    def _list_alarmed_tasks(self) -> frozenset[int]:
+        return self.alarms.input_tasks.union(self.alarms.list_labelled_tasks())
+
+    def _list_confirmed_cameras(self) -> list[int]:
+        """Return the cameras whose inputs are clearly still those of the served variant."""
+        confirmed = (key for key, camera in self._cameras.items() if camera.is_confirmed)
+        return [key for key in confirmed if self.get_camera_model(key) != STABLE]
+
+    def _compute_drift_statistics(self, tasks: Collection[int]) -> Array | None:
+        """Return the mean statistics of the cameras that the box learns from, if it has a drift."""
+        keys = (
+            self._alarmed_cameras or self._list_confirmed_cameras() or self._select_cameras(tasks)
         )
+        rows = [view.statistics for key in keys if (view := self._cameras[key].view)]
+        return np.mean(rows, axis=0) if rows else None
+
+    def _create_label_filter(self) -> LabelFilter:
+        """A task learns what its drifted cameras see, or else what any of its cameras does."""
+        views = {key: item.view for key, item in self._cameras.items() if item.view}
+        space, late = self.inputs.space, self._late.statistics
+        if space is None or len(views) > _FILTERED_CAMERA_COUNT_MAX:
+            return LabelFilter()
+        normal = np.zeros(len(space.mean))
+        target = normal if late is None else space.locate_statistics(late)
+        target = self.inputs.positions.get(self._late_variant or STABLE, target)
+        positions = [target, *(view.position for view in views.values())]
+        drifted = {key for key in views if self.get_camera_model(key) != STABLE}
+        drifted.update(self._alarmed_cameras)
+        indices_by_task = []
+        for task in range(self._task_count):
+            own = {i: key for i, key in enumerate(views, 1) if task in self._list_camera_tasks(key)}
+            indices = tuple(i for i, key in own.items() if key in drifted) or (0, *own)
+            if not own and task in self.task_indices:  # no frame shows what it sees
+                indices = tuple(range(len(positions) + 1 + len(self.inputs.positions)))
+            indices_by_task.append(indices if late is None else (0,))
+        positions += [normal, *self.inputs.positions.values()]
+        functions = tuple(encode_distance_function(space, position) for position in positions)
+        return LabelFilter(functions, tuple(indices_by_task))
 
     def _list_camera_tasks(self, camera: int) -> frozenset[int]:
-        tasks = range(self._task_count)
-        return frozenset(task for task in tasks if camera in (task, ALL_TASKS_CAMERA))
+        mask = -1 if camera == ALL_TASKS_CAMERA else 1 << camera
+        if camera > ALL_TASKS_CAMERA:
+            mask = self._cameras[camera].monitor.task_mask
+        return frozenset(task for task in range(self._task_count) if mask >> task & 1)
 
-    def _get_camera_model(self, camera: int) -> int:
-        is_clean = self.task_indices.isdisjoint(self._list_camera_tasks(camera))
-        return STABLE if is_clean else self.variant
+    def _collect_tasks(self, cameras: Iterable[int]) -> frozenset[int]:
+        return frozenset[int]().union(*map(self._list_camera_tasks, cameras))
+
+    def _select_cameras(self, tasks: Collection[int]) -> dict[int, Camera]:
+        items = self._cameras.items()
+        return {key: x for key, x in items if not self._list_camera_tasks(key).isdisjoint(tasks)}
+
+    def _list_single_tasks(self) -> frozenset[int]:
+        """Return the tasks that have a camera of their own."""
+        return self._collect_tasks(x for x in self._cameras if len(self._list_camera_tasks(x)) == 1)

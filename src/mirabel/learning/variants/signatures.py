@@ -1,184 +1,195 @@
-"""Recognises, with no labels, the conditions in which a camera has used a model before.
+"""Signatures: a few pixel statistics that tell viewing conditions apart, with no label or model.
 
-A signature is the mean of a few statistics over a camera's latest frames. It is compared only with
-that camera's own earlier signatures, since two views differ as much as day and night. Signatures
-never leave the box.
+A frame's statistics are its colour, its energy at four scales and its coarse layout. A signature
+is their mean over several scenes. Distances are in standard deviations of the gate's frames.
 """
 
 import functools
 import math
-from collections import deque
-from collections.abc import Collection
+from typing import NamedTuple
 
 import numpy as np
 
-from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 
-FRAME_INTERVAL_S = 0.1  # at most one frame of a camera is sampled in this time
-WINDOW_FRAME_COUNT = 24
-SAMPLE_VALUE_COUNT = 768
+WINDOW_SCENE_COUNT = 16
+# The mean of varied scenes has drifted at this distance. Class mixes alone move it by up to 3.
+DRIFT_DISTANCE = 4.4
+# Nearer to the normal frames than this, a signature cannot show whether its drift is present.
+_SEPARABLE_DISTANCE = 3.2
+REFERENCE_FRAME_COUNT = 512
 
-_BAND_COUNT = 8
-_PROJECTION_COUNT = 16
+SCENE_DISTANCE = 11.0  # as `DRIFT_DISTANCE`, for one scene or a view that hardly changes
+_VARIED_VARIANCE = 0.42  # of varied scenes, as a fraction of the variance of the gate's frames
+# Two signatures are of one drift within the first distance, or this fraction of its magnitude.
+_RADIUS_MIN, _RADIUS_FRACTION = 4.4, 0.17
+_DISTANCE_RATIO_MAX = 0.7  # to the other signature, over that to the normal frames
+_RIDGE, _VARIANCE_MIN = 0.01, 1e-5
+_LINE_COUNT, _THUMBNAIL_SIDE, _LAYOUT_SIDE = 24, 8, 3
+_OPPONENT_CHANNELS = np.array([[1, 1, 1], [1.5, -1.5, 0], [0.75, 0.75, -1.5]], np.float32) / 3
 _CHANNEL_COUNT_MAX = 4
-_RIDGE = 0.02
-_COVARIANCE_FRAME_COUNT = 2000
-# A model's reference is the median of its latest signatures, once it has a few.
-_RECORD_INTERVAL_S = 5.0
-_RECORD_COUNT_MIN, _RECORD_COUNT_MAX = 4, 120
-# A signature matches a reference if it is at most this fraction as far from it as from another.
-_DISTANCE_RATIO_MAX = 0.5
-# It has left a reference if it is this many times as far as nine in ten of the earlier ones were.
-_DEPARTURE_RATIO_MIN = 3.0
+_BATCH_BYTES_MAX = 4 << 20
 
 
-@functools.lru_cache(maxsize=1)
-def list_sample_indices(input_shape: tuple[int, ...]) -> Array:
-    """Return the flat indices that represent an input: scattered values, then their neighbours."""
-    size = math.prod(input_shape)
-    count = SAMPLE_VALUE_COUNT // 2
-    offsets = np.arange(count) + np.random.default_rng(0).random(count)
-    indices = (offsets * size / count).astype(np.intp)
-    step = input_shape[-1] if input_shape[-1] <= _CHANNEL_COUNT_MAX else 1
-    return np.concatenate([indices, (indices + step) % size])
+class FrameFeatures(NamedTuple):
+    """Each has one row for each frame. A frame that is not finite has values that are not."""
+
+    statistics: Array
+    thumbnails: Array  # of the brightness, from 0 to 1 for integer inputs
 
 
-def _compute_statistics(samples: Array) -> Array:
-    """Return the brightness, contrast and sharpness of each band, and random projections."""
-    # This runs with cold caches, where the number of calls and of bytes decides its cost.
-    values = samples.astype(np.float32)
-    first, second = values.reshape(len(values), 2, _BAND_COUNT, -1).swapaxes(0, 1)
-    weights = np.full(first.shape[-1], 1 / first.shape[-1], np.float32)
+def describe_frames(frames: Array) -> FrameFeatures:
+    """`frames` may have any shape. An input that is no image counts as one of a single line."""
+    step = max(_BATCH_BYTES_MAX // frames[0].nbytes, 1)
     with np.errstate(all="ignore"):
-        means = first @ weights
-        deviations = first - means[..., None]
-        contrasts = np.sqrt((deviations * deviations) @ weights)
-        pair_sums = (first + second).reshape(len(values), -1, _PROJECTION_COUNT)
-        projections = np.einsum("nij,ij->nj", pair_sums, _get_projection_weights())
-        parts = (means, contrasts, np.abs(first - second) @ weights, projections)
-        statistics = np.concatenate(parts, axis=1, dtype=np.float64)
-    finite: Array = statistics[np.isfinite(statistics).all(axis=1)]
-    return finite
+        parts = [_describe_batch(frames[i : i + step]) for i in range(0, len(frames), step)]
+    return FrameFeatures(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def _describe_batch(frames: Array) -> FrameFeatures:
+    count, shape = len(frames), frames.shape[1:]
+    if len(shape) == 3 and shape[0] <= _CHANNEL_COUNT_MAX < shape[2]:
+        frames = frames.transpose(0, 2, 3, 1)
+    elif len(shape) != 3:
+        frames = frames.reshape(count, -1, shape[-1], 1)
+    height, width, channel_count = frames.shape[1:]
+    mixing: Array = np.full((1, channel_count), 1 / channel_count, np.float32)
+    if 3 <= channel_count <= _CHANNEL_COUNT_MAX:
+        mixing = np.pad(_OPPONENT_CHANNELS, ((0, 0), (0, channel_count - 3)))
+    if frames.dtype.kind != "f":
+        mixing = mixing / 255
+    # Both have the axes frame, channel, position and line, so each difference is contiguous.
+    rows, columns = (
+        (mixing @ lines.astype(np.float32, order="C").reshape(count, channel_count, -1)).reshape(
+            count, len(mixing), *lines.shape[2:]
+        )
+        for lines in (
+            frames[:, :: max(height // _LINE_COUNT, 1)].transpose(0, 3, 2, 1),
+            frames[:, :, :: max(width // _LINE_COUNT, 1)].transpose(0, 3, 1, 2),
+        )
+    )
+    brightness, means = rows[:, 0], rows.mean(axis=(2, 3))
+    floor: Array | float = 0.002
+    if frames.dtype.kind == "f":  # their range is unknown
+        floor = 0.01 * brightness.std(axis=(1, 2))[:, None] + 1e-12
+    parts = [4 * means, 4 * (_pool_cells(brightness, _LAYOUT_SIDE)[:, 1:] - means[:, :1])]
+    for lines in (rows, columns):
+        length = lines.shape[2]
+        for lag in (1, 2, 4, max(length // 8, 7)):
+            if 2 * lag < length:
+                curvature = lines[:, :, 2 * lag :] + lines[:, :, : -2 * lag]
+                curvature -= 2 * lines[:, :, lag:-lag]
+                parts.append(np.log(np.abs(curvature, out=curvature).mean(axis=(2, 3)) + floor))
+    statistics = np.concatenate(parts, axis=1, dtype=np.float64)
+    return FrameFeatures(statistics, _pool_cells(brightness, _THUMBNAIL_SIDE))
+
+
+def _pool_cells(images: Array, side: int) -> Array:
+    left, right = (_create_pooling(size, side) for size in images.shape[1:])
+    cells: Array = (left @ images @ right.T).reshape(len(images), -1)
+    return cells
 
 
 @functools.cache
-def _get_projection_weights() -> Array:
-    signs = np.random.default_rng(1).choice((-1, 1), SAMPLE_VALUE_COUNT // 2)
-    weights: Array = (signs * _PROJECTION_COUNT / SAMPLE_VALUE_COUNT).astype(np.float32)
-    return weights.reshape(-1, _PROJECTION_COUNT)
+def _create_pooling(size: int, side: int) -> Array:
+    side = min(side, size)
+    is_member = np.arange(size) * side // size == np.arange(side)[:, None]
+    pooling: Array = (is_member / is_member.sum(axis=1, keepdims=True)).astype(np.float32)
+    return pooling
 
 
-class SignatureMemory:
-    """One camera's latest frames, and a reference for each model that has answered it well."""
+def encode_signature(statistics: Array) -> bytes:
+    return np.asarray(statistics, "<f4").tobytes()
 
-    def __init__(self) -> None:
-        size = 3 * _BAND_COUNT + _PROJECTION_COUNT
-        self._window: Array = np.empty((0, size))
-        # Of the differences between consecutive frames, which a drift's onset does not inflate.
-        self._covariance: Array = np.zeros((size, size))
-        self._whitening: Array = np.eye(size)
-        self._records: dict[int, deque[Array]] = {}
-        self._references: dict[int, Array] = {}
-        self._distances: dict[int, float] = {}
-        self._recorded_at_s = -math.inf
-        self._labelled: Array = np.empty((0, size))  # the frames behind a suspected drift
 
-    def add_frames(self, samples: Array) -> None:
-        """Each row of `samples` has the values at `list_sample_indices` of one frame."""
-        statistics = _compute_statistics(samples)
-        differences = np.diff(np.concatenate([self._window[-1:], statistics]), axis=0)
-        self._covariance *= math.exp(-len(differences) / _COVARIANCE_FRAME_COUNT)
-        self._covariance += differences.T @ differences
-        self._window = np.concatenate([self._window, statistics])[-WINDOW_FRAME_COUNT:]
-        self._distances = {}
-        if self._references.keys() - {STABLE}:
-            self._update_whitening()
-            signature = self._window.mean(axis=0)
-            self._distances = {
-                model: float(self._measure_distances(signature - reference))
-                for model, reference in self._references.items()
-            }
+def decode_signature(content: bytes) -> Array:
+    return np.frombuffer(content, "<f4", len(content) // 4).astype(np.float64)
 
-    def add_labelled_frames(self, samples: Array) -> None:
-        """`samples` is as in `add_frames`. A label may arrive long after its frame."""
-        statistics = _compute_statistics(samples[-WINDOW_FRAME_COUNT:])
-        self._labelled = np.concatenate([self._labelled, statistics])[-WINDOW_FRAME_COUNT:]
 
-    def clear_labelled_frames(self) -> None:
-        self._labelled = self._labelled[:0]
+def create_reference(statistics: Array) -> bytes:
+    """Encode the mean and the whitening of normal frames. It is empty if they are too few."""
+    statistics = statistics[np.isfinite(statistics).all(axis=1)]
+    if len(statistics) < 2 * statistics.shape[1]:
+        return b""
+    covariance = np.atleast_2d(np.cov(statistics.T))
+    covariance += np.diag(_RIDGE * covariance.diagonal() + _VARIANCE_MIN)
+    whitening = np.linalg.inv(np.linalg.cholesky(covariance)).T
+    return encode_signature(np.vstack([statistics.mean(axis=0), whitening]))
 
-    def record_ended_drift(self, model: int) -> bool:
-        """If the labelled frames' conditions have ended, make them the reference of `model`."""
-        if (signature := self._find_ended_drift()) is None:
-            return False
-        offset = signature - self._references[STABLE]
-        records = (record + offset for record in self._records[STABLE])
-        self._records[model], self._references[model] = deque(records, _RECORD_COUNT_MAX), signature
-        return True
 
-    def has_model_for_ended_drift(self) -> bool:
-        """Return whether the labelled frames are those of a variant whose drift has ended."""
-        if len(self._references) < 2 or (signature := self._find_ended_drift()) is None:
-            return False
-        distances = {
-            model: float(self._measure_distances(signature - reference))
-            for model, reference in self._references.items()
-        }
-        return min(distances.values()) < _DISTANCE_RATIO_MAX * distances[STABLE]
+class SignatureSpace:
+    """Coordinates in which the normal frames have a mean of zero and a variance of one."""
 
-    def record_signature(self, model: int, now_s: float) -> None:
-        """Note that `model` suits the latest frames."""
-        is_due = now_s >= self._recorded_at_s + _RECORD_INTERVAL_S
-        if is_due and len(self._window) == WINDOW_FRAME_COUNT:
-            self._recorded_at_s = now_s
-            records = self._records.setdefault(model, deque(maxlen=_RECORD_COUNT_MAX))
-            records.append(self._window.mean(axis=0))
-            if len(records) >= _RECORD_COUNT_MIN:
-                self._references[model] = np.sort(records, axis=0)[len(records) // 2]
+    def __init__(self, reference: bytes) -> None:
+        self.reference = reference
+        values = decode_signature(reference)
+        rows = values.reshape(-1, math.isqrt(len(values)))
+        self.mean, self.whitening = rows[0], rows[1:]
 
-    def retain_models(self, models: Collection[int]) -> None:
-        for model in self._records.keys() - models:
-            for table in (self._records, self._references, self._distances):
-                table.pop(model, None)
+    def locate_statistics(self, statistics: Array) -> Array:
+        positions: Array = (statistics - self.mean) @ self.whitening
+        return positions
 
-    def prefers_model(self, model: int, other: int) -> bool:
-        """Return whether the latest frames are clearly those of `model`, and not of `other`."""
-        distances = self._distances
-        return distances.get(model, math.inf) < _DISTANCE_RATIO_MAX * distances.get(other, 0.0)
+    def locate_signature(self, content: bytes) -> Array | None:
+        """Return `None` for an empty or malformed signature."""
+        values = decode_signature(content)
+        is_valid = len(values) == len(self.mean) and np.isfinite(values).all()
+        return self.locate_statistics(values) if is_valid else None
 
-    def find_match(self, current: int) -> int:
-        """Return the model that the latest frames belong to: `current`, unless they clearly differ.
 
-        Conditions that are new to this camera belong to the stable model.
-        """
-        nearest = min(self._distances, key=self._distances.__getitem__, default=current)
-        match = nearest if self.prefers_model(nearest, current) else current
-        if match == STABLE or match not in self._distances:
-            return match
-        offsets = np.array(self._records[match]) - self._references[match]
-        distances = np.sort(self._measure_distances(offsets))
-        distance_max = _DEPARTURE_RATIO_MIN * distances[len(distances) * 9 // 10]
-        return STABLE if self._distances[match] > distance_max else match
+def measure_distance(first: Array, second: Array | float = 0.0) -> float:
+    offset = first - second
+    return math.sqrt(offset @ offset)
 
-    def _find_ended_drift(self) -> Array | None:
-        """Return the labelled frames' signature, if the camera has since returned to normal."""
-        if STABLE not in self._references or len(self._labelled) == 0:
-            return None
-        self._update_whitening()
-        signature, latest = self._labelled.mean(axis=0), self._window.mean(axis=0)
-        distance = self._measure_distances(signature - latest)
-        # The stable model's records include the drift's frames, since no label had shown it yet.
-        noise = np.median(self._measure_distances(np.diff(self._records[STABLE], axis=0)))
-        noise *= math.sqrt((1 + WINDOW_FRAME_COUNT / len(self._labelled)) / 2)
-        stable_distance = self._measure_distances(latest - self._references[STABLE])
-        is_ended = max(stable_distance, noise) < _DISTANCE_RATIO_MAX * distance
-        return signature if is_ended else None
 
-    def _update_whitening(self) -> None:
-        metric = self._covariance + np.diag(_RIDGE * self._covariance.diagonal() + 1e-12)
-        self._whitening = np.linalg.inv(np.linalg.cholesky(metric)).T
+def is_separable(position: Array) -> bool:
+    return measure_distance(position) > _SEPARABLE_DISTANCE
 
-    def _measure_distances(self, offsets: Array) -> Array:
-        distances: Array = np.linalg.norm(offsets @ self._whitening, axis=-1)
-        return distances
+
+def compute_radius(position: Array, noise: float = 0.0) -> float:
+    """Return the distance from `position` within which a signature is of the same drift."""
+    return math.sqrt(max(_RADIUS_MIN, _RADIUS_FRACTION * measure_distance(position)) ** 2 + noise)
+
+
+def is_same_drift(position: Array, known: Array, noise: float = 0.0) -> bool:
+    """`noise` is the `compute_noise` of `position`."""
+    distance_max = min(
+        compute_radius(known, noise), _DISTANCE_RATIO_MAX * measure_distance(position)
+    )
+    return is_separable(known) and measure_distance(position, known) <= distance_max
+
+
+def estimate_variance(positions: Array) -> float:
+    """Use consecutive differences: they are small for video, and one change hardly counts."""
+    if len(positions) < 2:
+        return 0.0
+    return float(np.median(np.square(np.diff(positions, axis=0)).mean(axis=1))) / 2
+
+
+def compute_noise(positions: Array) -> float:
+    """Return how much farther than that of a window of varied scenes their mean may stray.
+
+    It is a squared distance. Scenes that resemble each other say little more than one does.
+    """
+    variance = estimate_variance(positions)
+    similarity = max(1 - variance / _VARIED_VARIANCE, 0.0)
+    shortage = max(1 / len(positions) - 1 / WINDOW_SCENE_COUNT, 0.0)
+    sampling = 3 * positions.shape[1] * variance * shortage
+    return float((SCENE_DISTANCE**2 - DRIFT_DISTANCE**2) * similarity + sampling)
+
+
+def group_signatures(positions: Array, noises: Array) -> list[Array]:
+    """Partition the rows by drift, the largest group first. Each group takes linear time."""
+    groups, remaining = [], np.arange(len(positions))
+    while len(remaining):
+        rows = positions[remaining]
+        seed = np.linalg.norm(rows - np.median(rows, axis=0), axis=1).argmin()
+        center = rows[seed]
+        for _ in range(3):
+            squares = np.square(rows - center).sum(axis=1) - noises[remaining]
+            is_near = squares <= compute_radius(center) ** 2
+            is_near[seed] = True
+            center = rows[is_near].mean(axis=0)
+        groups.append(remaining[is_near])
+        remaining = remaining[~is_near]
+    return sorted(groups, key=len, reverse=True)

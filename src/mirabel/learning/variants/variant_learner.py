@@ -80,6 +80,7 @@ class VariantLearner:
         if self._is_enabled:
             self._trial_rows.add_examples(examples.select_rows(rows), now_s)
         rows &= ~np.isin(examples.task_indices, self._list_excluded_tasks())
+        rows &= self._focus.label_filter.select_rows(examples)
         positions = None if positions is None else positions[rows]
         self._learner.add_examples(examples.select_rows(rows), now_s, positions)
 
@@ -147,6 +148,8 @@ class VariantLearner:
             drift_scores=scores and (*scores, *[0] * task_count)[:task_count],
             variant_task_indices=self._focus.variant_task_indices,
             label_fractions=self._label_fractions,
+            signature=self._focus.signature,
+            is_late=self._focus.is_late,
         )
         return progress._replace(record=record)
 

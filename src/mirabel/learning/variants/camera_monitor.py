@@ -1,0 +1,144 @@
+"""One camera's health, and the window of its latest distinct scenes. It has no clock."""
+
+import math
+import zlib
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.variants.signatures import (
+    WINDOW_SCENE_COUNT,
+    SignatureSpace,
+    compute_noise,
+    describe_frames,
+    estimate_variance,
+)
+
+Fault = Literal["absent", "corrupt", "blank", "frozen"]
+
+FAULT_TIMEOUT_S = 15.0
+TICK_FRAME_COUNT_MAX = 24  # of one camera, which bounds the agent's work
+
+_ABSENT_GAP_COUNT = 6  # a camera that sends rarely is absent after this many of its usual gaps
+_FAILURE_GAP_MAX_S = 4.0  # valid frames for this long end a series of invalid ones
+_CONTRAST_MIN = 1.5 / 255  # of a thumbnail of integers; sensor noise alone has less
+# Thumbnails differ by these fractions of their contrast in two scenes, and if anything moves.
+_SCENE_DIFFERENCE_MIN, _MOTION_DIFFERENCE_MIN = 0.25, 0.05
+_STILL_INTERVAL_S = 1.0  # a view that does not change still adds one scene in this time
+_SCENE_COUNT_MIN = 6
+_CHANGE_DISTANCE_MIN = 14.0  # between two parts of the window, in standard errors
+
+
+class View(NamedTuple):
+    """The scenes since the last abrupt change."""
+
+    statistics: Array  # their mean
+    position: Array  # the same in the `SignatureSpace`
+    noise: float  # as in `compute_noise`
+    start_s: float
+    has_motion: bool
+
+
+class CameraMonitor:
+    def __init__(self, name: str = "") -> None:
+        self.name = name
+        self.task_mask = 0  # as in `CameraActivity`
+        self._statistics: list[Array] = []
+        self._thumbnails: list[Array] = []
+        self._times_s: list[float] = []
+        self._requested_at_s, self._gap_s = -math.inf, 0.0
+        self._sampled_at_s = self._failed_at_s = -math.inf
+        self._checksum: int | None = None
+        # When each of these began, or infinity.
+        self._failing_since_s = self._blank_since_s = self._frozen_since_s = math.inf
+
+    def record_requests(self, requested_at_s: float, failed_at_s: float) -> None:
+        """The arguments are the times of the last request, and of the last invalid one or 0."""
+        if 0 < (gap_s := requested_at_s - self._requested_at_s) < math.inf:
+            self._gap_s += 0.3 * (min(gap_s, self._get_timeout_s()) - self._gap_s)
+        self._requested_at_s = requested_at_s
+        if self._sampled_at_s > self._failed_at_s + _FAILURE_GAP_MAX_S:
+            self._failing_since_s = math.inf
+        if failed_at_s > max(self._failed_at_s, 0):
+            self._failed_at_s = failed_at_s
+            self._failing_since_s = min(self._failing_since_s, failed_at_s)
+
+    def add_frames(self, times_s: Array, frames: Array) -> Array:
+        """Return the statistics of those that are new scenes."""
+        statistics, thumbnails = describe_frames(frames)
+        contrast_min = 0.0 if frames.dtype.kind == "f" else _CONTRAST_MIN
+        with np.errstate(all="ignore"):
+            contrasts = thumbnails.std(axis=1)
+        is_usable = (contrasts > contrast_min) & np.isfinite(statistics).all(axis=1)
+        is_usable |= thumbnails.shape[1] == 1
+        thumbnails -= thumbnails.mean(axis=1, keepdims=True)
+        limits = thumbnails.shape[1] * np.square(_SCENE_DIFFERENCE_MIN * contrasts)
+        rows = []
+        for row, time_s in enumerate(times_s.tolist()):
+            self._blank_since_s = math.inf if is_usable[row] else min(self._blank_since_s, time_s)
+            if is_usable[row] and self._is_new_scene(thumbnails[row], limits[row], time_s):
+                self._statistics.append(statistics[row])
+                self._thumbnails.append(thumbnails[row])
+                self._times_s.append(time_s)
+                rows.append(row)
+        self._drop_scenes(len(self._times_s) - WINDOW_SCENE_COUNT)
+        self._sampled_at_s = float(times_s[-1])
+        previous, self._checksum = self._checksum, zlib.crc32(frames[-1].tobytes())
+        if previous != self._checksum or (statistics != statistics[-1]).any():
+            self._frozen_since_s = self._sampled_at_s
+        return statistics[rows]
+
+    def find_fault(self, now_s: float) -> Fault | None:
+        if now_s - max(self._requested_at_s, self._sampled_at_s) > self._get_timeout_s():
+            return "absent"
+        # Each start may be up to one tick late.
+        duration_min_s = 0.8 * FAULT_TIMEOUT_S
+        if self._failed_at_s - self._failing_since_s >= duration_min_s:
+            return "corrupt"
+        if self._sampled_at_s - self._blank_since_s >= duration_min_s:
+            return "blank"
+        return "frozen" if self._sampled_at_s - self._frozen_since_s >= duration_min_s else None
+
+    def compute_view(self, space: SignatureSpace) -> View | None:
+        """Return `None` if too few scenes have followed the last change."""
+        if len(self._times_s) < _SCENE_COUNT_MIN:
+            return None
+        statistics = np.array(self._statistics)
+        positions = space.locate_statistics(statistics)
+        start = _find_change(positions)
+        self._drop_scenes(start)
+        if len(self._times_s) < _SCENE_COUNT_MIN:
+            return None
+        thumbnails = np.array(self._thumbnails)
+        motion = math.sqrt(np.square(thumbnails[1:] - thumbnails[:-1]).mean())
+        return View(
+            statistics[start:].mean(axis=0),
+            positions[start:].mean(axis=0),
+            compute_noise(positions[start:]),
+            self._times_s[0],
+            motion > _MOTION_DIFFERENCE_MIN * thumbnails.std(),
+        )
+
+    def _get_timeout_s(self) -> float:
+        return max(FAULT_TIMEOUT_S, _ABSENT_GAP_COUNT * self._gap_s)
+
+    def _is_new_scene(self, thumbnail: Array, squared_difference_min: float, time_s: float) -> bool:
+        if not self._times_s or time_s >= self._times_s[-1] + _STILL_INTERVAL_S:
+            return True
+        difference = thumbnail - self._thumbnails[-1]
+        return bool(difference @ difference > squared_difference_min)
+
+    def _drop_scenes(self, count: int) -> None:
+        for column in (self._statistics, self._thumbnails, self._times_s):
+            del column[: max(count, 0)]
+
+
+def _find_change(positions: Array) -> int:
+    """Return the first row after an abrupt change, or 0. A mix of two conditions is neither."""
+    count, sums = len(positions), positions.cumsum(axis=0)
+    sizes = np.arange(1, count)
+    deviations = sums[:-1] - sizes[:, None] * (sums[-1] / count)
+    scores = np.square(deviations).sum(axis=1) * count / (sizes * (count - sizes))
+    score_min = _CHANGE_DISTANCE_MIN**2 * max(estimate_variance(positions), 0.5)
+    return int(scores.argmax()) + 1 if scores.max() > score_min else 0

@@ -1,0 +1,190 @@
+"""Which model each camera's inputs belong to, and whether they show a drift that has none."""
+
+import math
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE, VariantPointer
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.variants.camera_monitor import CameraMonitor, View
+from mirabel.learning.variants.signatures import (
+    DRIFT_DISTANCE,
+    REFERENCE_FRAME_COUNT,
+    SignatureSpace,
+    compute_radius,
+    create_reference,
+    is_same_drift,
+    is_separable,
+    measure_distance,
+)
+
+# A drift lasts, and a variant that fits is used, down to this fraction of the alarm's distance.
+_HOLDING_FRACTION = 0.7
+_STAYING_RADIUS_FACTOR = 1.3
+# Beyond its radius, a variant still answers a camera that is this much nearer to it than to normal.
+# If the drift has only deepened gradually, it need only be nearer.
+_NEARER_RATIO_MAX = 0.6
+_HISTORY_VIEW_COUNT_MAX = 2000
+
+
+@dataclass(slots=True)
+class Camera:
+    monitor: CameraMonitor
+    view: View | None = None  # the latest; it outlasts a fault
+    is_drifted: bool = False
+    is_unmatched: bool = False  # it has drifted, and no variant is for that
+    is_confirmed: bool = False  # its inputs clearly are those of its variant
+    onset_s: float = -math.inf  # of its present drift
+    drift_position: Array | None = None  # the latest of that drift, which may deepen gradually
+    matched_onset_s: float = math.nan  # of the last drift that its variant was for
+    history: Array | None = None  # the mean statistics of its normal views
+    history_count: int = 0
+    # By model: the statistics for which labels chose it. They replace a variant's signature.
+    overrides: dict[int, Array] = field(default_factory=dict)
+
+
+class InputMatcher:
+    def __init__(self) -> None:
+        self.cameras: dict[int, Camera] = {}
+        self.space: SignatureSpace | None = None
+        # Without it, the box's first scenes are the reference, which is too narrow for an alarm.
+        self.has_gate_reference = False
+        # A variant of scales fits one condition. A whole model's follows its drift, by labels.
+        self.follows_drifts = True
+        self.positions: dict[int, Array] = {}  # of the variants' signatures
+        self._offers: tuple[VariantPointer, ...] = ()
+        self._first_scenes: list[Array] = []
+
+    def open_camera(self, index: int, name: str = "") -> Camera:
+        """Return the camera at `index`. It starts anew if that has another name now."""
+        if index not in self.cameras or self.cameras[index].monitor.name != name:
+            self.cameras[index] = Camera(CameraMonitor(name))
+        return self.cameras[index]
+
+    def accept_reference(self, reference: bytes) -> None:
+        if reference and (self.space is None or reference != self.space.reference):
+            self.has_gate_reference = True
+            self._set_space(reference)
+
+    def accept_offers(self, offers: tuple[VariantPointer, ...], kept: Collection[int]) -> None:
+        """`kept` has the numbers that still mean the same variant."""
+        for camera in self.cameras.values():
+            camera.overrides = {key: item for key, item in camera.overrides.items() if key in kept}
+        if offers != self._offers:
+            self._offers = offers
+            self._locate_offers()
+
+    def add_frames(self, camera: Camera, times_s: Array, frames: Array) -> None:
+        scenes = camera.monitor.add_frames(times_s, frames)
+        if self.space is None:
+            self._first_scenes += list(scenes)
+            if len(self._first_scenes) >= REFERENCE_FRAME_COUNT // 4:
+                self._set_space(create_reference(np.array(self._first_scenes)))
+        elif len(scenes):
+            camera.view = view = camera.monitor.compute_view(self.space) or camera.view
+            if view and not camera.is_drifted and _measure_drift(view, view.position) < 1:
+                camera.history_count = min(camera.history_count + 1, _HISTORY_VIEW_COUNT_MAX)
+                old = view.statistics if camera.history is None else camera.history
+                camera.history = old + (view.statistics - old) / camera.history_count
+
+    def match_camera(self, camera: Camera, current: int) -> int:
+        """Return the model for `camera`, which `current` answers now, and update its flags."""
+        if (view := camera.view) is None or (space := self.space) is None:
+            return current
+        if current != STABLE and current not in self.positions:
+            camera.overrides.setdefault(current, view.statistics)
+        overrides = {key: space.locate_statistics(item) for key, item in camera.overrides.items()}
+        positions = self.positions | overrides
+        history = 0.0 if camera.history is None else space.locate_statistics(camera.history)
+        drift = min(_measure_drift(view, view.position - normal) for normal in (0.0, history))
+        if STABLE in positions and _is_in_range(view, positions.pop(STABLE)):
+            drift = 0.0
+        self._track_drift(camera, view, drift > (_HOLDING_FRACTION if camera.is_drifted else 1))
+        distances = {key: measure_distance(view.position, item) for key, item in positions.items()}
+        checkpoints = {item.variant for item in self._offers if item.checkpoint_of is not None}
+        matches = [
+            key
+            for key in positions.keys() - checkpoints
+            if drift > _HOLDING_FRACTION
+            and is_same_drift(view.position, positions[key], view.noise)
+        ]
+        shared = {
+            x.variant for x in self._offers if x.contributor_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN
+        }
+        match = min(matches, key=lambda key: (key not in shared, distances[key]), default=STABLE)
+        is_matched, camera.is_confirmed = match != STABLE, False
+        if current != STABLE:
+            position, distance = positions[current], distances[current]
+            ratio = distance / (measure_distance(view.position) or 1e-9)
+            is_near = _is_in_range(view, position)
+            if is_separable(position):
+                is_near &= ratio < 1
+                camera.is_confirmed = is_near and is_separable(position - history)
+            else:
+                is_near |= not camera.is_drifted
+            is_deeper = camera.is_drifted and camera.matched_onset_s == camera.onset_s and ratio < 1
+            if is_deeper and self.follows_drifts and not is_near:
+                camera.overrides[current], is_near, distance = view.statistics, True, 0.0
+            is_kept = (self.follows_drifts and is_deeper) or current in overrides
+            if is_near and (is_kept or not (is_matched and 2 * distances[match] < distance)):
+                match, is_matched = current, True
+                camera.matched_onset_s = camera.onset_s
+            elif not is_matched:
+                match = current if is_deeper or ratio < _NEARER_RATIO_MAX else STABLE
+        is_alarming = self.has_gate_reference and view.has_motion
+        camera.is_unmatched = camera.is_drifted and not is_matched and is_alarming
+        return match
+
+    def overrule_camera(self, camera: Camera, model: int) -> None:
+        """Record that labels chose `model` for the camera's present inputs."""
+        if camera.view is not None and self.match_camera(camera, model) != model:
+            if model != STABLE:
+                camera.overrides.pop(STABLE, None)
+            camera.overrides[model] = camera.view.statistics
+        elif camera.view is not None and camera.is_unmatched:
+            camera.overrides[model] = camera.view.statistics
+        camera.matched_onset_s = camera.onset_s
+
+    def is_overruled(self, camera: Camera) -> bool:
+        if (view := camera.view) is None or (space := self.space) is None:
+            return False
+        overrides = map(space.locate_statistics, camera.overrides.values())
+        return any(_is_in_range(view, position) for position in overrides)
+
+    def _track_drift(self, camera: Camera, view: View, is_drifted: bool) -> None:
+        previous = camera.drift_position
+        if is_drifted and (previous is None or not _is_in_range(view, previous)):
+            camera.onset_s = view.start_s
+        camera.is_drifted, camera.drift_position = is_drifted, view.position if is_drifted else None
+
+    def _set_space(self, reference: bytes) -> None:
+        if reference:
+            self.space, self._first_scenes = SignatureSpace(reference), []
+            self._locate_offers()
+            for camera in self.cameras.values():
+                camera.view, camera.drift_position = camera.monitor.compute_view(self.space), None
+
+    def _locate_offers(self) -> None:
+        self.positions = {
+            item.variant: position
+            for item in self._offers
+            if self.space and (position := self.space.locate_signature(item.signature)) is not None
+        }
+
+
+def select_one_drift(cameras: Iterable[Camera]) -> list[Camera]:
+    """Return the camera that drifted first, and those that see the same."""
+    views = sorted(((item, item.view) for item in cameras if item.view), key=lambda x: x[0].onset_s)
+    return [item for item, view in views if _is_in_range(view, views[0][1].position)]
+
+
+def _measure_drift(view: View, offset: Array) -> float:
+    """Return the length of `offset` as a multiple of that which raises an alarm."""
+    return measure_distance(offset) / math.sqrt(DRIFT_DISTANCE**2 + view.noise)
+
+
+def _is_in_range(view: View, position: Array) -> bool:
+    radius = _STAYING_RADIUS_FACTOR * compute_radius(position, view.noise)
+    return measure_distance(view.position, position) <= radius

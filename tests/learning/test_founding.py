@@ -1,0 +1,96 @@
+"""The close groups founders by their signatures."""
+
+import msgspec
+import pytest
+
+from mirabel.learning.exchange.updates import replace_record
+from mirabel.learning.exchange.variants import GateReference, VariantTable
+from tests.learning.test_closing import CLOSER, create_base, create_updates
+from tests.support.learning import advance_version, close_round, create_pointer
+from tests.support.selection import DAY, FOG, NIGHT, REFERENCE, create_signature
+
+
+def create_signed_base(*variants):
+    base = create_base(*variants)
+    reference = GateReference("", (), (), input_reference=REFERENCE)
+    return base._replace(table=VariantTable(base.table.variants, reference))
+
+
+def create_signed_updates(name, count, brightness, variant=0, score=20, frame_count=16, **changes):
+    """No two of them agree in their direction, as with different class mixes."""
+    return {
+        key: replace_record(payload, signature=signature, **changes)
+        for index in range(count)
+        for signature in [create_signature(brightness, [*name.encode(), index], frame_count)]
+        for key, payload in create_updates(f"{name}{index}_", 1, variant, score).items()
+    }
+
+
+def list_groups(result):
+    groups = {}
+    for box_id, item in result.counted.items():
+        groups.setdefault(item.variant, set()).add(box_id.rstrip("0123456789_"))
+    return sorted(map(sorted, groups.values()))
+
+
+def test_each_drift_makes_one_variant_and_a_box_with_wrong_labels_joins_none():
+    payloads = create_signed_updates("night", 300, NIGHT) | create_signed_updates("fog", 6, FOG)
+    payloads |= create_signed_updates("faulty", 1, DAY)
+    result = close_round(CLOSER, create_signed_base(), payloads)
+    assert list_groups(result) == [["faulty"], ["fog"], ["night"]]
+    assert [item.contributor_count for item in result.table.variants] == [300, 6, 1]
+    assert all(item.signature for item in result.table.variants)
+
+
+def test_later_founders_are_sent_to_the_variant_of_their_drift():
+    base = create_signed_base({"signature": create_signature(NIGHT)})
+    result = close_round(CLOSER, base, create_signed_updates("night", 5, NIGHT))
+    assert set(result.rejected.values()) == {"variant_exists"}
+
+
+@pytest.mark.parametrize(("count", "is_offered"), [(2, False), (3, True)])
+@pytest.mark.parametrize("unsigned_count", [0, 2])
+def test_other_boxes_get_only_a_signature_that_three_made(count, is_offered, unsigned_count):
+    base = create_base({}) if unsigned_count else create_signed_base()
+    payloads = create_signed_updates("night", count, NIGHT, *((1, 0) if unsigned_count else ()))
+    payloads |= create_updates("old", unsigned_count, 1)
+    pointer = create_pointer(close_round(CLOSER, base, payloads).table, 10, "other")
+    assert any(item.signature for item in pointer.variants) == is_offered
+
+
+@pytest.mark.parametrize("has_variant", [False, True])
+def test_single_late_labels_wait_until_three_boxes_have_one(has_variant):
+    base = create_signed_base(*[{"signature": create_signature(NIGHT)}] * has_variant)
+    options = {"is_late": True, "example_counts": (0, 1, 0), "wrong_counts": (0, 1, 0)}
+    arguments = (NIGHT, int(has_variant), 0 if has_variant else 20, 1)
+    base = base._replace(skipped_round_count=9)
+    result = close_round(CLOSER, base, create_signed_updates("late", 2, *arguments, **options))
+    assert result.skip_reason == "too_few_contributors"
+    result = close_round(CLOSER, base, create_signed_updates("late", 3, *arguments, **options))
+    (variant,) = (item for item in result.table.variants if item.checkpoint is None)
+    assert (variant.contributor_count, variant.private_box_ids) == (3, None)
+    assert not any(variant.error_rates)
+
+
+def test_three_boxes_that_met_a_drift_one_by_one_found_a_shared_variant():
+    signature = create_signature(NIGHT)
+    privates = ({"private_box_ids": frozenset({f"{x}0_0"}), "signature": signature} for x in "ab")
+    base, payloads = create_signed_base(*privates), {}
+    for name, variant, score in (("a", 1, 0), ("b", 2, 0), ("c", 0, 20)):
+        payloads |= create_signed_updates(name, 1, NIGHT, variant, score)
+    next_base = advance_version(base, close_round(CLOSER, base, payloads))
+    assert not any(create_pointer(next_base.table, 10, box_id).variants for box_id in payloads)
+    table = msgspec.structs.replace(next_base.table, gate_reference=base.table.gate_reference)
+    payloads = {k: x for name in "abc" for k, x in create_signed_updates(name, 1, NIGHT).items()}
+    result = close_round(CLOSER, next_base._replace(table=table), payloads)
+    assert list_groups(result) == [["a", "b", "c"]]
+
+
+def test_fifth_variant_evicts_none_and_is_hidden_from_boxes_of_0_4_0():
+    base = create_signed_base({}, {}, {}, {})._replace(serving_counts=dict.fromkeys(range(5), 9))
+    result = close_round(CLOSER, base, create_signed_updates("night", 3, NIGHT))
+    pointer = create_pointer(result.table, 10, "other")
+    assert [item.variant for item in pointer.variants] == [1, 2, 3, 4]
+    assert list(pointer.models) == [0, 1, 2, 3, 4, 5]
+    result = close_round(CLOSER, base, create_updates("old", 3, score=20))
+    assert result.skip_reason == "no_free_variant"

@@ -1,0 +1,191 @@
+"""Inputs raise alarms and choose variants, with no label or with late ones."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.camera_monitor import CameraMonitor
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
+from mirabel.learning.variants.signatures import describe_frames
+from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
+
+FRONT, REAR = NAMED_CAMERAS[:2]
+
+
+def create_unlabelled_box(*variants, cameras=(0,), **options):
+    box = Box(*variants, tasks=(), **options)
+    box.cameras = cameras
+    for camera in {*cameras} & {*NAMED_CAMERAS}:
+        box.selector.inputs.open_camera(camera, f"camera {camera}").monitor.task_mask = 1
+    return box
+
+
+def add_labels(box, brightness, count):
+    examples = create_examples(box, brightness, count)
+    box.selector.observe_labels(examples, box.now_s)
+    box.run(1, [])
+
+
+def create_examples(box, brightness, count):
+    zeros, frames = np.zeros(count, np.int64), draw_frames(box.generator, brightness, count)
+    return Examples(frames, zeros, zeros, zeros == 0, zeros + 5, zeros)
+
+
+def list_trained_conditions(box):
+    select_rows = box.selector.get_focus().label_filter.select_rows
+    rows = {item: select_rows(create_examples(box, item, 20)) for item in (DAY, NIGHT)}
+    assert all(item.all() or not item.any() for item in rows.values())
+    return [brightness for brightness, item in rows.items() if item.all()]
+
+
+@pytest.mark.parametrize("day_s", [0, 60], ids=["at_boot", "later"])
+def test_drift_raises_an_alarm_without_labels_until_it_ends(day_s):
+    box = create_unlabelled_box()
+    box.run(day_s, [])
+    assert not box.selector.has_drift
+    box.run(2, [], NIGHT)
+    focus = box.selector.get_focus()
+    ((camera, onset_s),) = focus.drifted_cameras
+    assert (focus.is_alarmed, bool(focus.signature), camera) == (True, True, 0)
+    assert day_s <= onset_s == focus.onsets_s[0] <= day_s + 1
+    box.run(60, [], NIGHT)
+    assert box.selector.get_focus().drifted_cameras == focus.drifted_cameras
+    box.run(2, [])
+    assert not (box.selector.has_drift or box.selector.get_focus().is_alarmed)
+
+
+def test_alarm_that_makes_no_variant_stops_costing_refusals():
+    box = create_unlabelled_box()
+    for duration_s, expected in ((5, True), (600, False)):
+        box.now_s += duration_s
+        box.run(2, [], NIGHT)
+        assert (box.selector.has_drift, box.selector.get_focus().is_alarmed) == (expected, True)
+
+
+@pytest.mark.parametrize("brightness", [None, DAY + 15], ids=["covered", "parked"])
+def test_covered_lens_and_parked_bus_raise_no_alarm(brightness):
+    box = create_unlabelled_box(create_offer(1, brightness=NIGHT))
+    box.run(30, [])
+    scene = draw_frames(box.generator, brightness, 1) if brightness else np.zeros((1, 16, 16))
+    for time_s in range(31, 120):
+        frames = scene + box.generator.normal(0, 2 * bool(brightness), (8, 16, 16))
+        box.selector.observe_frames(0, time_s + np.arange(8) / 8, frames)
+        box.selector.review_choice(time_s + 1)
+        assert (box.selector.has_drift, box.selector.requested_variant) == (False, None)
+
+
+@pytest.mark.parametrize("camera", [0, ALL_TASKS_CAMERA, FRONT])
+@pytest.mark.parametrize("start_variant", [0, 1, 2])
+def test_new_box_follows_the_signatures_of_variants_with_no_alarm(camera, start_variant):
+    offers = (create_offer(1, brightness=NIGHT), create_offer(2, brightness=FOG))
+    box = create_unlabelled_box(*offers, cameras=(camera,), start_variant=start_variant)
+    for brightness, expected in ((NIGHT, 1), (DAY, 0), (FOG, 2), (NIGHT, 1), (DAY, 0)):
+        assert box.run(2, [], brightness) == expected
+        assert not box.selector.get_focus().is_alarmed
+
+
+def test_two_cameras_of_one_task_follow_their_own_inputs():
+    box = create_unlabelled_box(create_offer(1, brightness=NIGHT), cameras=(FRONT, REAR))
+    for front, rear in ((NIGHT, DAY), (NIGHT, NIGHT), (DAY, NIGHT), (FOG, NIGHT)):
+        assert box.run(3, [], {FRONT: front, REAR: rear}) == 1
+        expected = {key for key, item in ((FRONT, front), (REAR, rear)) if item != NIGHT}
+        assert {*box.selector.stable_cameras} & {FRONT, REAR} == expected
+        focus = box.selector.get_focus()
+        assert {key for key, _ in focus.drifted_cameras} == {FRONT, REAR} - expected
+        assert list_trained_conditions(box) == [NIGHT]
+
+
+@pytest.mark.parametrize("trains_scales", [False, True])
+def test_dusk_keeps_its_variant_and_its_onset_and_alarms_only_for_scales(trains_scales):
+    box = create_unlabelled_box(create_offer(1, brightness=DAY - 25))
+    box.start_version(0, trains_scales=trains_scales)
+    for brightness in range(DAY - 25, NIGHT - 40, -1):
+        assert box.run(2, [], brightness) == 1
+    focus = box.selector.get_focus()
+    assert (focus.is_alarmed, focus.onsets_s[0] < 2) == (trains_scales, True)
+
+
+def test_labels_revoke_a_variant_that_the_inputs_match():
+    box = Box(replace(create_offer(1, brightness=NIGHT), error_rates=()), tasks=(0,) * 2)
+    assert box.run(3, [0.4, 0.9], NIGHT) == 1
+    assert box.run(120, [0.4, 0.9], NIGHT) == 0
+    assert box.take_reasons() == ["inputs", "labels"]
+    assert box.selector.get_focus().signature == b""  # so its update is not sent back there
+
+
+def test_drift_that_keeps_the_signature_is_learned_from_labels_and_ends_with_few():
+    box = Box()
+    box.run(60, [0.7])
+    assert box.selector.get_focus().is_alarmed
+    box.start_version(1, variants=(create_offer(1, brightness=DAY),))
+    assert box.run(120, [0.7, 0.1]) == 1
+    for _ in range(32):  # one label in five seconds
+        for box.tasks, duration_s in (((0,), 1), ((), 4)):
+            box.run(duration_s, [0.0, 0.2])
+    assert box.selector.variant == 0
+
+
+def test_one_late_label_trains_its_variant_while_the_cameras_keep_the_stable_model():
+    offers = [create_offer(1, brightness=FOG), create_offer(2, brightness=NIGHT)]
+    box = create_unlabelled_box(*offers)
+    box.run(10, [])
+    add_labels(box, DAY, 1)
+    add_labels(box, NIGHT, 1)
+    focus = box.selector.get_focus()
+    assert (box.selector.variant, focus.is_late, focus.is_alarmed) == (2, True, False)
+    assert {0, 1, ALL_TASKS_CAMERA} <= {*box.selector.stable_cameras}
+    assert list_trained_conditions(box) == [NIGHT]
+    assert box.run(600, []) == 2
+    for digest in "abc":
+        box.start_version(2, variants=(offers[0], replace(offers[1], digest=digest)))
+        box.run(1, [])
+    assert not box.selector.has_drift
+
+
+def test_few_late_labels_among_many_only_stay_out_of_the_stable_model():
+    box = create_unlabelled_box(create_offer(1, brightness=NIGHT))
+    box.run(10, [])
+    for _ in range(100):
+        box.add_label(0, False, 5)
+    add_labels(box, NIGHT, 3)
+    assert not box.selector.has_drift
+    assert list_trained_conditions(box) == [DAY]
+
+
+@pytest.mark.parametrize("fault", [None, "frozen", "blank", "corrupt", "absent"])
+def test_camera_fault_shows_within_15_s_and_ends(fault):
+    monitor, generator, states, failed_at_s = CameraMonitor(), np.random.default_rng(0), [], 0.0
+    for now_s in np.arange(1, 40) * 2.5:
+        present = fault if 25 < now_s <= 75 else None
+        frames = draw_frames(generator, DAY, 4).clip(0, 255).astype(np.uint8)
+        if present == "frozen":
+            frames[:] = np.arange(256).reshape(16, 16)
+        elif present == "blank":
+            frames = generator.integers(10, 13, frames.shape, np.uint8)
+        if present == "corrupt":
+            failed_at_s = now_s
+        elif present != "absent":
+            monitor.add_frames(now_s - np.arange(4)[::-1] / 2, frames)
+        if present != "absent":
+            monitor.record_requests(now_s, failed_at_s)
+        states.append(monitor.find_fault(now_s + 0.1))
+    assert {*states[:12], *states[32:]} == {None}
+    assert {*states[15:30]} == {fault}
+
+
+def test_camera_that_sends_once_a_minute_is_not_absent():
+    monitor = CameraMonitor()
+    for time_s in range(0, 600, 60):
+        monitor.record_requests(time_s, 0)
+    assert [monitor.find_fault(time_s) for time_s in (600, 1200)] == [None, "absent"]
+
+
+@pytest.mark.parametrize("shape", [(1,), (7,), (3, 40), (3, 32, 32), (30, 20, 4), (2, 5, 6, 7)])
+@pytest.mark.parametrize("dtype", [np.uint8, np.float32])
+def test_any_input_has_finite_statistics(shape, dtype):
+    frames = np.random.default_rng(0).integers(256, size=(3, *shape)).astype(dtype)
+    frames[0] = 0
+    statistics, _ = describe_frames(frames)
+    assert np.isfinite(statistics).all()
+    assert statistics[1].tolist() != statistics[2].tolist()
