@@ -25,7 +25,7 @@ The figures in this table are a simulation's or a prototype's, in added points o
 | How long to wait | A commit after 2 s: +0.6 and -0.1. After 10 s: +2.7 and +2.2 | 2 s for stragglers. A flood or a crash would lose far more than 30%, so it gets up to a period |
 | Who sums | Each holder, as before, or the closer. Two partial sums that share a resent update cannot be merged | The closer. Every live replica holds and presums everything, so a new closer starts with nothing to do |
 | What a box of 0.4.0 is told | 200 on arrival, which it takes for a receipt; or 102 until the commit | The second, since the first breaks the receipt's promise. Its planner takes the wait for transfer time, so it trains less |
-| How copies travel | Pushes alone fail across a one-way cut and after a restart. Fetches alone bypass the workers, and miss a replica that nobody can call | Push on arrival, and fetch what has been missing for 0.5 s |
+| How copies travel | Pushes alone fail across a one-way cut and after a restart. Fetches alone bypass the workers, and miss a replica that nobody can call | Push on arrival, and fetch what has been missing for 2 s. With 0.5 s, a flood of 1,000 made 218 fetches, although only 17 pushes were given up |
 | When 202 is sent | After the local copy: the box would need up to a report interval to notice that replica's death | After a majority, so that one failure needs no box |
 | Revocations | A linearizable read for each upload, as before; or a comparison in the swap | The swap. It also withdraws an update that arrived before the revocation. Only `revoke` writes the compared key, so enrolling a fleet cannot starve a close |
 | A command | A fence with timeouts of 25 s and 10 minutes, or a competing swap | The swap. A close that wins commits one more version, which the rollback then replaces |

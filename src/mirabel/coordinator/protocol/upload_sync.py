@@ -6,7 +6,7 @@ restart, a cut link, a slow transfer or a damaged copy.
 
 import asyncio
 import contextlib
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
 from mirabel.common.files import compute_digest
@@ -22,6 +22,8 @@ from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.uploads import UploadStore
 
 POLL_INTERVAL_S = 0.5
+# An update that is missing for fewer polls is probably in transit, and would arrive twice.
+FETCH_DELAY_POLL_COUNT = 4
 LIST_LINGER_S = 0.1  # a replica beyond the majority gets this long to list its updates
 FETCH_BYTES_MAX = 32 << 20  # in flight
 FETCH_CONCURRENCY_MAX = 64  # each takes a round trip, and a round has thousands
@@ -58,21 +60,22 @@ class UploadSync:
         await asyncio.gather(*(fetch_remaining() for _ in range(count)))
 
     async def follow_peer(self, peer_id: str) -> None:
-        """Fetch what the peer has held for one interval, and so is not in transit, forever."""
+        """Fetch what the peer has listed and this replica still lacks after a delay, forever."""
         source, index = ("", 0), 0  # the peer's boot and the round; how many entries were read
-        missing: list[UploadEntry] = []
+        listings: deque[Sequence[UploadEntry]] = deque()
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if not self._replicas.is_responsive(peer_id):
                 continue
+            if len(listings) >= FETCH_DELAY_POLL_COUNT:
+                await self.fetch_missing({item: [peer_id] for item in listings.popleft()})
             round_number = self._view.get_head().round
-            await self.fetch_missing({item: [peer_id] for item in missing})
             with contextlib.suppress(UnavailableError):
                 reply, _ = await self._replicas.call(peer_id, ListUploads(round_number, index))
-                missing = list(reply.entries)
-                if index and source != (reply.boot_id, round_number):
-                    missing, index = [], 0
-                source, index = (reply.boot_id, round_number), index + len(missing)
+                listings.append(reply.entries)
+                is_continued = index == 0 or source == (reply.boot_id, round_number)
+                source = (reply.boot_id, round_number)
+                index = index + len(reply.entries) if is_continued else 0
 
     async def _fetch_upload(self, entry: UploadEntry, holder_ids: Sequence[str]) -> None:
         failed_ids = {self._replicas.own_id}
