@@ -52,6 +52,7 @@ class FakeFleet:
         self.files = {}
         self.pointers = []
         self.reports = []
+        self.lost_rounds = set()  # directives ask for their updates
         self.uploads = []  # (round, payload) of every complete PUT
         self.round = 0
         self.stale_pointer = None  # named by directives in place of the newest version
@@ -185,6 +186,7 @@ class FakeReplica:
             remaining_s=fleet.end_time_s - time.monotonic(),
             upload_lead_s=0.0,
             frozen=False,
+            lacks_update=fleet.round in fleet.lost_rounds - dict(fleet.uploads).keys(),
             model=fleet.stale_pointer or fleet.pointers[-1],
             guidance=TaskGuidance((1 / task_count,) * task_count, (1.0,) * task_count),
         )

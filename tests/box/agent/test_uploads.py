@@ -129,6 +129,17 @@ async def test_box_leaves_a_replica_only_when_its_round_outlasts_every_grace(
     assert sum("/v1/reports" in replica.paths for replica in fleet.replicas) == replica_count
 
 
+async def test_box_announces_its_update_and_sends_it_again_whenever_it_is_lost(box, fleet):
+    await box.boot()
+    await box.send_checkpoint(b"update")
+    await box.wait_for_result(1, "uploaded")
+    assert fleet.reports[-1].announced_round == 1
+    fleet.lost_rounds.add(1)
+    for _ in range(2):
+        fleet.uploads.clear()
+        assert await wait_until_async(lambda: fleet.uploads) == [(1, b"update")]
+
+
 async def test_report_carries_lateness_and_the_software_version(box, fleet):
     await box.boot()
     box.state.late_count[0] = 7

@@ -24,6 +24,7 @@ from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.storage.disk import check_free_space
 from mirabel.coordinator.transport.interim_replies import AWAITS_BODY
 from mirabel.coordinator.transport.turns import TurnQueue
+from mirabel.scheduling.upload_timing import WAIT_LIMIT_MAX_S
 from mirabel.wire.resolver import LastAddressResolver
 
 CHUNKS_PER_ITERATION = 4  # a handshake takes about as long
@@ -72,7 +73,8 @@ class Transfers:
             )
         )
         self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, BACKLOG_BYTES_MAX)
-        self.received_at = -math.inf  # the latest chunk of an update, on `time.monotonic`
+        # The latest chunk of an update that can still arrive in time, on `time.monotonic`.
+        self.received_at = -math.inf
         self._download_turns = TurnQueue(CHUNKS_PER_ITERATION)
         # A hung disk must not block the event loop, and a peer's file must not wait for a box's.
         self._box_executor = ThreadPoolExecutor(1, "box-files")
@@ -96,7 +98,7 @@ class Transfers:
         The first byte creates the file. Removing the file stops the transfer.
         """
         loop, started_s = asyncio.get_running_loop(), time.monotonic()
-        end_offset = offset + (request.content_length or 0)
+        start_offset, end_offset = offset, offset + (request.content_length or 0)
         if is_from_box:
             _limit_receive_buffer(request)
         request.content.set_read_chunk_size(READ_CHUNK_BYTES)
@@ -107,7 +109,10 @@ class Transfers:
                 request[AWAITS_BODY] = True
                 chunk = await _read_chunk(request, end_offset - offset)
                 request[AWAITS_BODY] = False
-                self.received_at = time.monotonic()
+                now_s, received_bytes = time.monotonic(), offset + len(chunk) - start_offset
+                remaining_bytes = end_offset - start_offset - received_bytes
+                if remaining_bytes * (now_s - started_s) <= received_bytes * WAIT_LIMIT_MAX_S:
+                    self.received_at = now_s
                 executor = self._box_executor if is_from_box else self._peer_executor
                 with self.upload_turns.track_backlog(
                     BACKLOG_BYTES_MAX // UNWRITTEN_CHUNK_COUNT_MAX
