@@ -39,7 +39,7 @@ async def wait_for_health(replica, status, text=""):
     await wait_until_async(has_health)
 
 
-def hang_disk(monkeypatch, data_directory, released, methods=("read_blocks", "write_blocks")):
+def hang_disk(monkeypatch, data_directory, released, methods=("read_blocks", "write_probe")):
     for name in methods:
         method = getattr(disk.DirectoryDisk, name)
 
@@ -62,7 +62,7 @@ async def test_health_and_status_say_why_no_round_can_commit(tmp_path, monkeypat
     async with run_embedded_replica(tmp_path) as replica:
         for inject_fault, expected in [
             (lambda patch: patch.setattr(disk, "FREE_BYTES_MIN", 2**62), "bytes are free"),
-            (lambda patch: patch.setattr(disk.DirectoryDisk, "write_blocks", fail_write), "Input/"),
+            (lambda patch: patch.setattr(disk.DirectoryDisk, "write_probe", fail_write), "Input/"),
             (lambda patch: patch.setattr(SqliteStore, "read_key", fail_read), "no leader"),
             (lambda patch: hang_disk(patch, tmp_path, released), "has not returned"),
         ]:
@@ -143,7 +143,7 @@ async def test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes(
 
     def hang_after_listing(patch, replica):
         patch.setattr(ModelAggregator, "reduce_terms", lambda *_: None)
-        hang_disk(patch, replica.config.data_dir, released, ["write_blocks"])
+        hang_disk(patch, replica.config.data_dir, released, ["write_probe"])
         read_payload = CompleteFile.read_payload
 
         def read_when_released(file):

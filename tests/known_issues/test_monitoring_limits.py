@@ -20,7 +20,7 @@ def test_disk_whose_every_write_takes_2_s_reports_a_fault(monkeypatch):
         faults.append(disk.get_fault())
 
     monkeypatch.setattr("mirabel.coordinator.storage.monitored_disk.time", clock)
-    disk = MonitoredDisk(Mock(write_blocks=write_slowly))
+    disk = MonitoredDisk(Mock(write_probe=write_slowly))
     for _ in range(60):
-        disk.write_blocks("probe", 0, [b"\0"])
+        disk.write_probe()
     assert any(faults)

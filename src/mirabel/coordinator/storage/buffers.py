@@ -1,4 +1,4 @@
-"""Block-aligned buffers, which `O_DIRECT` reads and writes without a copy."""
+"""Reusable buffers for the updates that are being verified or summed."""
 
 import contextlib
 import functools
@@ -15,14 +15,12 @@ _IDLE_BYTES_PER_CLASS_MAX = 64 << 20
 
 
 def allocate_buffer(size: int) -> memoryview:
-    """Return an uninitialised, writable buffer whose address is a multiple of `BLOCK_BYTES`.
+    """Return an uninitialised, writable buffer.
 
     Its memory is reused only once no view of it remains, so a cancelled write can keep one.
     """
     if size < _SIZE_CLASS_BYTES:
-        array = np.empty(size + BLOCK_BYTES, np.uint8)
-        start = -array.ctypes.data % BLOCK_BYTES
-        return array.data[start : start + size]
+        return np.empty(size, np.uint8).data
     capacity = size + -size % _SIZE_CLASS_BYTES
     try:
         mapping = _get_idle_mappings(capacity).pop()
@@ -38,10 +36,6 @@ def allocate_buffer(size: int) -> memoryview:
 def release_idle_buffers() -> None:
     """Unmap the buffers that wait to be reused."""
     _get_idle_mappings.cache_clear()
-
-
-def is_aligned(buffer: memoryview) -> bool:
-    return np.frombuffer(buffer, np.uint8).ctypes.data % BLOCK_BYTES == 0
 
 
 def _recycle_mapping(mapping: mmap.mmap) -> None:

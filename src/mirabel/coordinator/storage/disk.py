@@ -3,15 +3,16 @@
 import errno
 import os
 import shutil
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Protocol
 
 from mirabel.common.files import Bytes, create_directory, sync_directory, write_atomically
-from mirabel.coordinator.storage.buffers import BLOCK_BYTES, allocate_buffer, is_aligned
+from mirabel.coordinator.storage.buffers import BLOCK_BYTES
 
 # Uploads leave this much free, so that the close that frees their space can still be written.
 FREE_BYTES_MIN = 256 << 20
+PROBE_FILE_NAME = "probe"
 
 
 class CorruptDataError(Exception):
@@ -60,20 +61,17 @@ class Disk(Protocol):
         """Remove the file if it exists. A power loss may bring it back."""
 
     def read_blocks(self, name: str, offset: int, size: int) -> Bytes:
-        """Read up to `size` bytes from `offset`, a multiple of `BLOCK_BYTES`."""
+        """Read up to `size` bytes from `offset`."""
 
-    def write_blocks(self, name: str, offset: int, chunks: Sequence[Bytes]) -> None:
-        """Write `chunks` durably from `offset`, each padded with zeros to whole blocks.
-
-        An offset of 0 creates the file. After a failure any subset of the blocks may be present.
-        """
+    def write_probe(self) -> None:
+        """Write and sync one block, and fail if the disk has no room for uploads."""
 
     def sync_files(self, names: Iterable[str]) -> None:
         """Make the directory and these files durable; a killed process may have left them dirty."""
 
 
 class DirectoryDisk:
-    """A `Disk` on one directory. Block I/O bypasses the page cache if the file system permits.
+    """A `Disk` on one directory.
 
     `on_synced` runs after each fsync, before the caller can acknowledge it.
     """
@@ -82,7 +80,6 @@ class DirectoryDisk:
         create_directory(directory)
         self._directory = directory
         self._on_synced = on_synced
-        self._direct_flag = os.O_DIRECT
 
     def list_files(self) -> dict[str, int]:
         return {path.name: path.stat().st_size for path in self._directory.iterdir()}
@@ -98,26 +95,14 @@ class DirectoryDisk:
         (self._directory / name).unlink(missing_ok=True)
 
     def read_blocks(self, name: str, offset: int, size: int) -> Bytes:
-        buffer = allocate_buffer(size + -size % BLOCK_BYTES)
-        descriptor = self._open_file(name, os.O_RDONLY)
-        try:
-            return buffer[: min(size, os.preadv(descriptor, [buffer], offset))]
-        finally:
-            os.close(descriptor)
+        with (self._directory / name).open("rb", buffering=0) as file:
+            return os.pread(file.fileno(), size, offset)
 
-    def write_blocks(self, name: str, offset: int, chunks: Sequence[Bytes]) -> None:
+    def write_probe(self) -> None:
         check_free_space(self._directory)
-        buffers = [buffer for chunk in chunks for buffer in _align_chunk(memoryview(chunk))]
-        descriptor = self._open_file(name, os.O_WRONLY | (0 if offset else os.O_CREAT))
-        try:
-            # Linux returns a short count, not an error, if the disk fills up during the write.
-            if os.pwritev(descriptor, buffers, offset) != sum(map(len, buffers)):
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._directory / name))
-            os.fdatasync(descriptor)
-        finally:
-            os.close(descriptor)
-        if offset == 0:
-            sync_directory(self._directory)
+        with (self._directory / PROBE_FILE_NAME).open("wb", buffering=0) as file:
+            file.write(bytes(BLOCK_BYTES))
+            os.fdatasync(file)
         self._on_synced()
 
     def sync_files(self, names: Iterable[str]) -> None:
@@ -126,23 +111,3 @@ class DirectoryDisk:
                 os.fdatasync(file)
         sync_directory(self._directory)
         self._on_synced()
-
-    def _open_file(self, name: str, flags: int) -> int:
-        try:
-            return os.open(self._directory / name, flags | self._direct_flag, 0o644)
-        except OSError as error:
-            if error.errno != errno.EINVAL:
-                raise
-        self._direct_flag = 0  # tmpfs before Linux 6.6 and some network file systems refuse it
-        return os.open(self._directory / name, flags, 0o644)
-
-
-def _align_chunk(chunk: memoryview) -> list[memoryview]:
-    """Return block-aligned buffers that hold `chunk` and its padding, with minimal copying."""
-    split = len(chunk) - len(chunk) % BLOCK_BYTES if is_aligned(chunk) else 0
-    rest = chunk[split:]
-    padding = bytes(-len(rest) % BLOCK_BYTES)
-    copy = allocate_buffer(len(rest) + len(padding))
-    copy[: len(rest)] = rest
-    copy[len(rest) :] = padding
-    return [buffer for buffer in (chunk[:split], copy) if buffer]

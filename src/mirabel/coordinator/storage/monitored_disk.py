@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.storage.disk import Disk
 
-PROBE_FILE_NAME = "probe"
 PROBE_INTERVAL_S = 2.0
-# An operation moves one model or at most 16 MB of uploads, so a working disk needs far less.
+# An operation moves at most one model, so a working disk needs far less.
 OPERATION_DURATION_MAX_S = 3.0
 
 
@@ -32,7 +31,7 @@ class MonitoredDisk:
         """Write one block forever, so that a fault and its end also show on an idle replica."""
         while True:
             with contextlib.suppress(OSError):
-                await asyncio.to_thread(self.write_blocks, PROBE_FILE_NAME, 0, [b"\0"])
+                await asyncio.to_thread(self.write_probe)
             await asyncio.sleep(PROBE_INTERVAL_S)
 
     def list_files(self) -> dict[str, int]:
@@ -57,9 +56,9 @@ class MonitoredDisk:
         with self._time_operation(), self._record_write_error():
             self._disk.replace_file(name, content)
 
-    def write_blocks(self, name: str, offset: int, chunks: Sequence[Bytes]) -> None:
+    def write_probe(self) -> None:
         with self._time_operation(), self._record_write_error():
-            self._disk.write_blocks(name, offset, chunks)
+            self._disk.write_probe()
         self._write_error = None  # unlike `replace_file`, it has checked the free space
 
     @contextlib.contextmanager

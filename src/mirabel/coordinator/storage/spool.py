@@ -127,7 +127,7 @@ class UploadSpool:
 
 
 def read_spooled(path: Path, offset: int, size: int) -> memoryview:
-    """Return up to `size` bytes in a block-aligned buffer. It blocks."""
+    """Return up to `size` bytes. It blocks."""
     buffer = allocate_buffer(size)
     with path.open("rb", buffering=0) as file:
         return buffer[: os.preadv(file.fileno(), [buffer], offset)]
