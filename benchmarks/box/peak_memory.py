@@ -1,0 +1,140 @@
+"""The peak memory of one real box through a labelled surge, with rounds and swaps.
+
+    mirabel init --output-dir FLEET --node-data-dir DATA --coordinator 127.0.0.1 --boxes 1 \\
+        --round-period 15 --model resnet18:create_backbone --weights FILE --validation DATASET
+    python benchmarks/box/peak_memory.py FLEET DATASET
+
+The figures are PSS as on a machine of its own: a library's pages count once for the box, whatever
+other processes map them. They are sampled ten times a second.
+"""
+
+import argparse
+import collections
+import contextlib
+import http.client
+import os
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import psutil
+
+from mirabel.box.config import BoxConfig
+from mirabel.common.toml_files import read_toml
+from mirabel.harness.data.pools import ScenePools
+from mirabel.harness.load import messages
+from mirabel.harness.load.client import Endpoint, HttpClient
+from mirabel.learning.datasets.datasets import read_dataset_for_model
+
+PROCESS_NAMES = ("supervisor", "server", "agent", "trainer")
+LABEL_INTERVAL = 5  # frames
+
+
+def read_private_mb(process):
+    lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()
+    return sum(int(x.split()[1]) for x in lines if x.startswith(("Pss_Anon", "Pss_Shmem"))) / 976.6
+
+
+def read_library_mb(processes):
+    """Each mapping counts with the most pages that one of the processes has."""
+    sizes = collections.Counter()
+    for process in processes:
+        for item in process.memory_maps(grouped=False):
+            if item.path.startswith("/") and not item.path.startswith(("/memfd", "/dev")):
+                key = (item.path, item.perms, item.size)
+                sizes[key] = max(sizes[key], item.rss - item.anonymous)
+    return sum(sizes.values()) / 1e6
+
+
+def sample_memory(processes, samples, is_done):
+    while not is_done.wait(0.1):
+        samples.append([read_private_mb(process) for process in processes])
+
+
+def print_sample(name, sample, library_mb):
+    parts = ", ".join(f"{key} {mb:.0f}" for key, mb in zip(PROCESS_NAMES, sample, strict=True))
+    print(f"{name}: {sum(sample) + library_mb:.0f} MB ({parts}, libraries {library_mb:.0f})")
+
+
+def wait_until_ready(port):
+    while True:
+        time.sleep(0.5)
+        with contextlib.suppress(OSError):
+            connection = http.client.HTTPConnection("127.0.0.1", port)
+            connection.request("GET", "/v2/health/ready")
+            if connection.getresponse().status == 200:
+                return
+
+
+def send_frames(config, data, rate_per_s, duration_s):
+    """Return the count of replies by status and version."""
+    tasks, client, counts = config.fleet.model.tasks, HttpClient(), collections.Counter()
+    endpoint, labels = Endpoint(2, ("127.0.0.1", config.port)), []
+    encoder = messages.InferenceEncoder(ScenePools(config.fleet.model, data.inputs, None, {}))
+    first_id, start_s = messages.create_first_request_id(), time.monotonic()
+
+    def record_reply(index, status, body, _):
+        status, version, _, token = messages.parse_reply(status, body, first_id + index, len(tasks))
+        counts[status, version] += 1
+        if token and index % LABEL_INTERVAL == 0:
+            for task, column in zip(tasks, data.labels, strict=True):
+                label = task.decode_label(int(column[index % len(data)]))
+                labels.append(messages.LabelEntry(task.name, label, token))
+
+    for index in range(round(rate_per_s * duration_s)):
+        time.sleep(max(start_s + index / rate_per_s - time.monotonic(), 0))
+        request = encoder.encode_request(len(tasks), index % len(data), first_id + index)
+        client.send_request(endpoint, request, record_reply, index, 0)
+        client.poll_replies()
+        if len(labels) >= 60:
+            client.send_request(endpoint, messages.encode_labels(labels), lambda *_: None, None, 0)
+            labels.clear()
+    return counts
+
+
+@contextlib.contextmanager
+def run_node(arguments, cores):
+    command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", "mirabel"]
+    with subprocess.Popen([*command, *arguments]) as process:
+        try:
+            yield psutil.Process(process.pid)
+        finally:
+            process.terminate()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("fleet", type=Path, help="a new one, whose nodes have not run")
+    parser.add_argument("dataset", type=Path)
+    parser.add_argument("--cores", type=int, default=2, help="of the box")
+    parser.add_argument("--rate", type=float, default=250)
+    parser.add_argument("--seconds", type=float, default=50)
+    arguments = parser.parse_args()
+    box_file, coordinator_file = sorted(arguments.fleet.glob("nodes/*/config.toml"))
+    config, cores = read_toml(box_file, BoxConfig), sorted(os.sched_getaffinity(0))
+    data = read_dataset_for_model(arguments.dataset, config.fleet.model)
+    with (
+        run_node(["coordinator", coordinator_file, "--bootstrap"], cores[arguments.cores :]),
+        run_node(["box", box_file], cores[: arguments.cores]) as box,
+    ):
+        wait_until_ready(config.port)
+        time.sleep(3)
+        processes = [box, *sorted(box.children(), key=lambda child: child.pid)]
+        print_sample("idle", list(map(read_private_mb, processes)), read_library_mb(processes))
+        samples, is_done = [], threading.Event()
+        sampler = threading.Thread(target=sample_memory, args=(processes, samples, is_done))
+        sampler.start()
+        counts = send_frames(config, data, arguments.rate, arguments.seconds)
+        is_done.set()
+        sampler.join()
+        library_mb = read_library_mb(processes)
+        print_sample("peak", max(samples, key=sum), library_mb)
+        print_sample("each process's peak", list(map(max, *samples)), library_mb)
+        print_sample("end", samples[-1], library_mb)
+        print("replies by status and version:", dict(counts))
+
+
+if __name__ == "__main__":
+    main()
