@@ -64,6 +64,7 @@ def test_version_1_trains_on_every_row_but_the_gates(
     assert len(trained) == (600 if has_validation else 540)
     assert {*trained, *held_out} == {row.tobytes() for row in DATA.inputs}
     assert "600 rows of UINT8 [6, 8]" in output
+    assert "Capacity: up to" in output
     assert "second (classification, 600 labels): 0: " in output
 
 

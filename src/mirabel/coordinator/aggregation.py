@@ -41,6 +41,7 @@ from mirabel.learning.model.model_files import decode_description, decode_tensor
 from mirabel.learning.model.quality import Assessment
 from mirabel.learning.model.replacement import assess_replacement
 from mirabel.learning.model.scales import Anchoring
+from mirabel.learning.model.speed import describe_capacity
 from mirabel.learning.policy.policies import get_policy
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
@@ -130,7 +131,7 @@ class ModelAggregator:
         if CERTIFICATE not in weights:
             weights, _ = certify_model(model, weights)
         converted, weights, note = anchor_model(model, weights, data, self.policy.training)
-        return split_model(converted, weights), note
+        return split_model(converted, weights), f"{note}.\n{describe_capacity(converted, weights)}"
 
     def measure_stable_model(self, base: RoundBase) -> GateReference:
         weights = self._decode_base(base).weights[STABLE]

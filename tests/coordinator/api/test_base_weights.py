@@ -82,7 +82,9 @@ async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(
     monkeypatch.setattr(
         ModelFiles, "decode_weights", lambda *args: decoded.append(args[0]) or decode_weights(*args)
     )
-    assert "train scales" in (await publish_seed(replica, 2))["note"]
+    note = (await publish_seed(replica, 2))["note"]
+    assert "train scales" in note
+    assert "Capacity: up to" in note
     await train_scales(replica)
     content = await train_scales(replica)  # version 4
     base = await download_file(replica, f"/v1/models/{get_base_digest(decode_tensors(content))}")
