@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.common.allocator import use_single_arena
 from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import (
     Array,
@@ -51,6 +52,7 @@ def import_factory_before_fork(name: str) -> None:
 
     A child that inherits such a pool, but not its threads, waits for them for ever.
     """
+    use_single_arena()  # or each child inherits the thread's heap, and fills two
     with ThreadPoolExecutor(1) as executor:
         executor.submit(import_factory, name).result()
 
