@@ -119,13 +119,17 @@ def main():
         run_node(["coordinator", coordinator_file, "--bootstrap"], cores[arguments.cores :]),
         run_node(["box", box_file], cores[: arguments.cores]) as box,
     ):
-        wait_until_ready(config.port)
-        time.sleep(3)
+        while len(box.children()) < len(PROCESS_NAMES) - 1:
+            time.sleep(0.1)
         processes = [box, *sorted(box.children(), key=lambda child: child.pid)]
-        print_sample("idle", list(map(read_private_mb, processes)), read_library_mb(processes))
         samples, is_done = [], threading.Event()
         sampler = threading.Thread(target=sample_memory, args=(processes, samples, is_done))
         sampler.start()
+        wait_until_ready(config.port)
+        time.sleep(3)
+        print_sample("boot", max(samples, key=sum), read_library_mb(processes))
+        print_sample("idle", samples[-1], read_library_mb(processes))
+        del samples[:-1]
         counts = send_frames(config, data, arguments.rate, arguments.seconds)
         is_done.set()
         sampler.join()

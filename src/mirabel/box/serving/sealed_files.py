@@ -6,7 +6,6 @@ disk would change the answers. Servers that share a copy find it in the CPU's la
 
 import contextlib
 import fcntl
-import mmap
 import os
 import shutil
 import weakref
@@ -14,6 +13,7 @@ from pathlib import Path
 
 from mirabel.box import memory_files
 from mirabel.common.files import compute_digest
+from mirabel.common.mappings import CopyableMapping
 
 _NAME = "mirabel-model"
 _SEALS = memory_files.F_SEAL_WRITE | memory_files.F_SEAL_SHRINK
@@ -33,7 +33,7 @@ def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
             raise OSError(f"{path} is empty")
         copy.flush()
         fcntl.fcntl(copy, memory_files.F_ADD_SEALS, _SEALS)
-        buffer = mmap.mmap(copy.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+        buffer = CopyableMapping(copy.fileno())
         weakref.finalize(buffer, stack.pop_all().close)
     digest = compute_digest(content := memoryview(buffer)[offset:])
     # A user has at most 256 links, so stale ones are overwritten and need no pruning.
@@ -53,7 +53,7 @@ def _map_linked_copy(link: Path, offset: int, digest: str) -> memoryview | None:
         if link.readlink().readlink().name.startswith(f"memfd:{_NAME}"):
             with os.fdopen(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
                 if fcntl.fcntl(file, memory_files.F_GET_SEALS) & _SEALS == _SEALS:
-                    buffer = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+                    buffer = CopyableMapping(file.fileno())
                     content = memoryview(buffer)[offset:]
                     return content if compute_digest(content) == digest else None
     return None

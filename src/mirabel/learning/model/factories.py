@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from mirabel.common.allocator import use_single_arena
+from mirabel.common.allocator import release_free_memory, use_single_arena
 from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import (
     Array,
@@ -69,7 +69,10 @@ def create_checked_backbone(spec: ModelSpec) -> CheckedBackbone:
     is_dependent = not isinstance(backbone, CertifiableBackbone) and has_batch_dependence(
         spec, functools.partial(backbone.compute_features, weights)
     )
-    return CheckedBackbone(backbone, get_tensor_types(weights), is_dependent)
+    tensor_types = get_tensor_types(weights)
+    del weights
+    release_free_memory()  # the checks held several copies of the weights
+    return CheckedBackbone(backbone, tensor_types, is_dependent)
 
 
 def create_probe_inputs(spec: ModelSpec, row_count: int) -> Array:

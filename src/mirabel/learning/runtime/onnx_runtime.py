@@ -47,7 +47,7 @@ class OnnxSession:
         options = onnxruntime.SessionOptions()
         if not is_optimized:
             options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
-            options.add_session_config_entry("session.disable_prepacking", "1")
+            options.enable_cpu_mem_arena = options.enable_mem_pattern = False
         options.intra_op_num_threads = thread_count
         options.log_severity_level = _LOG_FATAL_ONLY
         # An idle worker would spin for about 50 ms. At real-time priority, that blocks any thread
@@ -58,24 +58,33 @@ class OnnxSession:
         # The tensors are passed by reference: protobuf would copy them while it holds the GIL.
         proto = onnx.ModelProto()
         proto.CopyFrom(graph)
-        for name, tensor in tensors.items():
-            entry = proto.graph.initializer.add(
-                name=name,
-                dims=tensor.shape,
-                data_type=onnx.helper.np_dtype_to_tensor_dtype(tensor.dtype),
-                data_location=onnx.TensorProto.EXTERNAL,
-            )
-            entry.external_data.add(key="location", value="memory")
-        arrays = [np.asarray(tensor, order="C") for tensor in tensors.values()]
-        self._values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
-        options.add_external_initializers(list(tensors), self._values)
+        arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+        # The runtime copies an initialiser, and reads an input in place.
+        self._constant_inputs = {} if is_optimized else arrays
+        for name, array in arrays.items():
+            data_type = onnx.helper.np_dtype_to_tensor_dtype(array.dtype)
+            if is_optimized:
+                entry = proto.graph.initializer.add(
+                    name=name,
+                    dims=array.shape,
+                    data_type=data_type,
+                    data_location=onnx.TensorProto.EXTERNAL,
+                )
+                entry.external_data.add(key="location", value="memory")
+            else:
+                value = onnx.helper.make_tensor_value_info(name, data_type, array.shape)
+                proto.graph.input.append(value)
+        if is_optimized:
+            self._values = list(map(onnxruntime.OrtValue.ortvalue_from_numpy, arrays.values()))
+            options.add_external_initializers(list(arrays), self._values)
         self._session = onnxruntime.InferenceSession(
             proto.SerializeToString(), options, providers=["CPUExecutionProvider"]
         )
         self._session.disable_fallback()
 
     def compute_outputs(self, inputs: Array) -> list[FloatArray]:
-        outputs: list[FloatArray] = self._session.run(None, {INPUT_NAME: inputs})
+        feeds = {INPUT_NAME: inputs, **self._constant_inputs}
+        outputs: list[FloatArray] = self._session.run(None, feeds)
         return outputs
 
 

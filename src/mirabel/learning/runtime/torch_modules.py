@@ -15,6 +15,7 @@ import numpy as np
 import torch
 
 from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.model.weight_copies import copy_weights
 
 
 def create_template(module: Any) -> Any:
@@ -25,8 +26,9 @@ def create_template(module: Any) -> Any:
 def copy_template(template: Any, weights: Weights) -> Any:
     """Return a module whose tensors are copies of `weights`."""
     module = _copy_structure(template)
-    for name, tensor in get_tensors(module).items():
-        tensor.data = torch.from_numpy(np.array(weights[name]))
+    tensors = get_tensors(module)
+    for name, array in copy_weights(weights, tensors).items():
+        tensors[name].data = torch.from_numpy(array)
     return _reset_mode(module)
 
 
@@ -106,6 +108,15 @@ def get_arrays(module: Any) -> dict[str, Array]:
 def flatten_values(values: Sequence[Any]) -> Iterator[Any]:
     for value in values:
         yield from flatten_values(value) if isinstance(value, list | tuple) else (value,)
+
+
+def weight_features(features: Any, gradient: Array) -> Any:
+    """Return a scalar whose gradient with respect to `features` is `gradient`.
+
+    Given `grad_outputs`, autograd would import SymPy to compare the shapes, which takes 35 MB.
+    """
+    with torch.enable_grad():
+        return (features * torch.from_numpy(gradient)).sum()
 
 
 def _copy_structure(module: Any) -> Any:

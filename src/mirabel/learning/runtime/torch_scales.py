@@ -29,7 +29,7 @@ from mirabel.learning.model.scales import (
     ScaledLayer,
     ScaledPass,
 )
-from mirabel.learning.runtime.torch_modules import flatten_values
+from mirabel.learning.runtime.torch_modules import flatten_values, weight_features
 from mirabel.learning.runtime.torch_rows import apply_to_batch, get_batch, is_under_vmap
 
 _PRODUCTS = (functional.linear, functional.conv1d, functional.conv2d, functional.conv3d)
@@ -316,7 +316,7 @@ class TorchScaledNetwork:
     ) -> tuple[FloatArray, FloatArray, dict[str, FloatArray]]:
         targets = [*leaves, *tensors.values()]
         results = torch.autograd.grad(
-            features, targets, torch.from_numpy(gradient), materialize_grads=True
+            weight_features(features, gradient), targets, materialize_grads=True
         )
         gain, shift, *others = (item.detach().to_dense().contiguous().numpy() for item in results)
         if self._is_optimized and not _are_finite(gain, shift, *others):

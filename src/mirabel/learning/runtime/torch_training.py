@@ -18,6 +18,7 @@ from mirabel.learning.model.backbone import (
     Gradients,
     KernelGradient,
 )
+from mirabel.learning.runtime.torch_modules import weight_features
 from mirabel.learning.runtime.torch_rows import get_batch
 
 # What PyTorch's dispatch and autograd add to a step, in the time of calls into NumPy.
@@ -113,7 +114,7 @@ def _run_backward(
     if not names:
         return gradients
     targets = [calls[name].output_edge if name in factored else parameters[name] for name in names]
-    results = torch.autograd.grad(features, targets, torch.from_numpy(gradient))
+    results = torch.autograd.grad(weight_features(features, gradient), targets)
     for name, result in zip(names, results, strict=True):
         values, call = result.float().contiguous().numpy(), calls.get(name)
         if call is None:
