@@ -93,6 +93,44 @@ Going back to fewer shards would have saved as much, but lost the tolerance of a
 `pauses.py` still has none late for a shard paused 60 ms or slowed to 29%, in three runs. When the servers are paused for
 60 ms it has 63-76 late, against 15-40 before; those three runs shared the machine.
 
+## A cheaper request, for 200,000 a second
+
+**Problem.** A study on four cores measured 41-70 µs a request, and 19 µs for a prototype in C that neither scored
+answers nor wrote the history. At 200,000 requests/s the generator would take 8 to 14 of the 32 cores. The target was 25 µs.
+
+**Method.** `benchmarks/serving/pauses.py --repeats 0`, with real servers and three boxes in four surging. The host's speed
+varies by a third, so the builds of a row ran at the same time. The interpreter is a CPython 3.11 built without PGO.
+The kernel took 34% of a shard's time, about 12 µs, which is the floor for any language.
+
+| Change, by itself | µs a request | Kept |
+| --- | --- | --- |
+| Score the replies every 60 ms, in arrays; one template for a request; one decoding for the label and its token | 36 to 30; 39 to 34 | yes |
+| A 3.5 ms tick for 1.5 ms | 34 to 32 | where the shards per core already give it |
+| All reads first, and then all parsing (`alternatives/load_client_split_read.patch`, against 8b0be0f7) | 30 to 31; 25.0 to 25.3 | no |
+| Poll every 20 or 30 ms, for 10 | 34 to 34; 26 to 26 | no |
+| Pin the shard to a core | 26 to 26 | no |
+| Edge-triggered epoll, with a larger first read | 26 to 25 | no: it must then handle a FIN that arrives with the reply |
+
+A shard now gets 9,000 requests/s, which is the same share of a core as 5,000 were, and needs fewer wake-ups.
+Together, on eight quiet cores, in three runs (the hypervisor's share was not recorded):
+
+| Shards and tick | 0.4.0's generator | Now |
+| --- | --- | --- |
+| As for 12,500 requests/s on eight cores: 1.5 ms | 44, 45, 41 | 35, 37, 33 |
+| As for 200,000 on 32 cores: 6,300/s and 5 ms before, 8,700/s and 3.6 ms now | 35, 35, 34 | **29, 29, 28** |
+
+That misses the target by 4 µs, and predicts 5.8 cores at 200,000 requests/s; no run had 1,000 boxes. The largest send lag was 7 ms in both.
+Of 25 µs in a faster run, sending took 14, reading 6.5, scoring and the history 3, and sleeping 1.3.
+
+I guessed that each system call evicts the interpreter from the caches, so that separate loops would be faster. They were
+not: the time follows the number of bytecodes and objects. The earlier bound of "under a tenth" for a faster recorder was
+also too low. Compiling the socket loop could save about 8 µs more, but a wheel that needs no compiler would then hold the
+client twice. Cython and mypyc, which keep one source, gained 2-3% on the study's server.
+
+**Descriptors.** Delay opens connections, and in the study a shard failed when it had none left. The shard count now
+allows for every request of a whole timeout. A shard that still reaches its limit closes an idle connection, or else
+gives up its oldest request, which counts as lost.
+
 ## Choices that protect the measurement
 
 - **No pipelining.** It would save connections, but a refusal would wait behind an earlier answer,

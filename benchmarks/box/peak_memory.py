@@ -58,14 +58,15 @@ def print_sample(name, sample, library_mb):
     print(f"{name}: {sum(sample) + library_mb:.0f} MB ({parts}, libraries {library_mb:.0f})")
 
 
-def wait_until_ready(port):
-    while True:
+def wait_until_ready(port, coordinator):
+    while coordinator.status() != psutil.STATUS_ZOMBIE:
         time.sleep(0.5)
         with contextlib.suppress(OSError):
             connection = http.client.HTTPConnection("127.0.0.1", port)
             connection.request("GET", "/v2/health/ready")
             if connection.getresponse().status == 200:
                 return
+    sys.exit("the coordinator has exited")
 
 
 def send_frames(config, data, rate_per_s, duration_s):
@@ -115,8 +116,9 @@ def main():
     box_file, coordinator_file = sorted(arguments.fleet.glob("nodes/*/config.toml"))
     config, cores = read_toml(box_file, BoxConfig), sorted(os.sched_getaffinity(0))
     data = read_dataset_for_model(arguments.dataset, config.fleet.model)
+    other_cores = cores[arguments.cores :]
     with (
-        run_node(["coordinator", coordinator_file, "--bootstrap"], cores[arguments.cores :]),
+        run_node(["coordinator", coordinator_file, "--bootstrap"], other_cores) as coordinator,
         run_node(["box", box_file], cores[: arguments.cores]) as box,
     ):
         while len(box.children()) < len(PROCESS_NAMES) - 1:
@@ -124,8 +126,9 @@ def main():
         processes = [box, *sorted(box.children(), key=lambda child: child.pid)]
         samples, is_done = [], threading.Event()
         sampler = threading.Thread(target=sample_memory, args=(processes, samples, is_done))
+        sampler.daemon = True
         sampler.start()
-        wait_until_ready(config.port)
+        wait_until_ready(config.port, coordinator)
         time.sleep(3)
         print_sample("boot", max(samples, key=sum), read_library_mb(processes))
         print_sample("idle", samples[-1], read_library_mb(processes))
