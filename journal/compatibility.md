@@ -17,8 +17,8 @@ their newest format. A release that adds one must restore that refusal.
 ## State that no migration can repair
 | State of 0.2.0 | Option | Result |
 | --- | --- | --- |
-| A restore drill's signature, which equals the original fleet's | Ignore those of versions above 10^9, as 0.4.0 did | A drill with a low first version still halted the fleet |
-| | Sign with a new prefix, and ignore the old one (chosen) | Until the first commit after the upgrade, a box's proof is only a claim, which `status` names |
+| A restore drill's signature, which equals the original fleet's | Ignore those of versions above 10^9, as 0.4.0 did (chosen) | A drill with a low first version still halts the fleet, which loses nothing |
+| | Sign with a new prefix, and ignore the old one | Built and reverted. It also voided the signatures of 0.3.0 and 0.4.0: until the first commit after the upgrade, a replica with an old disk issued version 2 twice, on real processes |
 | Gate data whose numeric class names were read as indices | Warn of every task with such names | A correct fleet could never clear the warning |
 | | Warn if an old release also wrote the first manifest after the data was stored (chosen) | `gate-data` clears it. It misses data whose manifest has expired, or that no round followed before the upgrade |
 | INT8 ranges that saturate | Warn by the ranges' format number (chosen) | Widening them helped one network and [hurt another](bug-upgrade-keeps-faulty-state.md) |

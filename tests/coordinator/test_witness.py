@@ -65,7 +65,7 @@ async def test_signed_version_above_the_head_halts_the_fleet_until_a_restore(tmp
         assert not await send_report(restored, store, 2)
         assert (await get_status(restored)).ready
         # The fleet that the backup was taken from has committed a later version.
-        claims = f"witness2.{restored.config.fleet.fleet_id}.{10**10}.{'0' * 64}".encode()
+        claims = f"witness1.{restored.config.fleet.fleet_id}.{10**10}.{'0' * 64}".encode()
         key = read_secret(restored.config.secret_file).split()[0]
         witness = Witness(10**10, "0" * 64, hmac.digest(key, claims, "sha256")[:16].hex())
         with pytest.raises(UnavailableError, match=f"bus-7 proves that version {10**10}"):
@@ -131,8 +131,11 @@ async def test_witness_with_a_damaged_version_is_replaced(tmp_path):
     assert path.read_bytes() == expected
 
 
-@pytest.mark.parametrize("version", [1000, 10**9])
-async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(tmp_path, version):
+@pytest.mark.parametrize(("version", "is_halted"), [(2, True), (1000, True), (10**9, False)])
+async def test_signature_of_an_earlier_release_halts_unless_it_has_a_restores_version(
+    tmp_path, version, is_halted
+):
+    """A restore drill of 0.2.0 signed the same claims, from the Unix time by default."""
     async with run_embedded_replica(tmp_path) as replica:
         digest = "0" * 64
         claims = f"witness1.{replica.config.fleet.fleet_id}.{version}.{digest}".encode()
@@ -142,4 +145,4 @@ async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(tmp
             await replica.create_client("bus-7").send_report(
                 create_report(replica, 0, witness=witness)
             )
-        assert (await get_status(replica)).waiting_reason is None
+        assert ((await get_status(replica)).waiting_reason is not None) == is_halted

@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 EVIDENCE_KEY = "v1/witness"
 REFRESH_PERIOD_S = 1.0
+# A restore continues at the Unix time by default. No fleet counts that far from version 1.
+RESTORED_VERSION_MIN = 10**9
 
 
 class _Evidence(Message, frozen=True):
@@ -44,9 +46,10 @@ class WitnessCheck:
     ) -> None:
         self._keys = secret.split()
         # A restore starts a new history, which proves nothing about the fleet that it was taken
-        # from. The first history's signatures stay valid, since every restore continues it.
+        # from. Signatures that name no restore stay valid: release 0.2.0 made no others.
         restore = f"/{config.restore.first_version}" if config.restore else ""
         self._history_ids = (config.fleet.fleet_id + restore, config.fleet.fleet_id)
+        self._is_restored = config.restore is not None
         self._store = store
         self._heads = heads
         self._view = view
@@ -105,6 +108,8 @@ class WitnessCheck:
         await self._store.compare_and_swap(EVIDENCE_KEY, 0, msgspec.json.encode(evidence))
 
     def _is_signed(self, witness: Witness) -> bool:
+        if witness.version >= RESTORED_VERSION_MIN and not self._is_restored:
+            return False  # a restored copy signed it, although release 0.2.0 did not say so
         return any(
             hmac.compare_digest(witness.signature, _compute_signature(key, history_id, witness))
             for key in self._keys
@@ -119,8 +124,7 @@ def remove_witness_id(reason: str | None) -> str | None:
 
 def _compute_signature(key: bytes, history_id: str, model: ModelPointer | Witness) -> str:
     # No credential starts with this prefix, so neither signature can pass for the other.
-    # Boxes may still store a `witness1` signature, which need not name its restore.
-    claims = f"witness2.{history_id}.{model.version}.{model.digest}"
+    claims = f"witness1.{history_id}.{model.version}.{model.digest}"
     return hmac.digest(key, claims.encode(), "sha256")[:16].hex()
 
 
