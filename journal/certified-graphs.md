@@ -89,6 +89,10 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
 - A certified batch can still differ from one row, as after `squeeze()`, so a probe compares the two. Its first
   tolerance, 1e-4, refused EfficientNet-B0, whose rounding errors reach 0.9% on noise.
 - A capture copies the input of an inactive dropout, which PyTorch returns itself, and so lost a later write to it.
+- A module that caught the error of reading a tensor's value was captured, and run under `vmap`, by its `except` branch (5 of 5 forms).
+  A guard now raises such an error again. `item()` and masks raise nothing in a capture until their result is tested, so it refuses them at the call.
+- Real rows showed a module's state only above a tolerance. For a module with no graph, certification now compares the calls of one pass after two
+  histories, exactly. Comparing attributes instead would refuse caches, and maps that are stored for plotting.
 - `len(x)` must return an integer, which fixes the row count of a capture. Such a module trains under `vmap`.
 - TorchScript modules and operators outside the list lose INT8.
 - ONNX Runtime's maximum over an axis can ignore a NaN that PyTorch's returns.

@@ -169,6 +169,8 @@ class TorchBackbone:
 
     def certify(self, weights: Weights) -> Certification:
         graph, refusal = self._get_graph(weights), self._get_batching_refusal(weights)
+        if isinstance(graph, str):
+            self._refuse_state(weights)
         parts = (b"", graph) if isinstance(graph, str) else (graph, "")
         certificate = certificates.Certificate(
             self._spec.input_shape, self._trace_digest, *parts, refusal
@@ -229,6 +231,24 @@ class TorchBackbone:
                 )
             self._shared_modules.append(child)
         self._shared_tensor_names = torch_modules.find_shared_tensors(module, other)
+
+    def _refuse_state(self, weights: Weights) -> None:
+        """Compare the arguments of one pass's calls after two histories, with no tolerance."""
+        probe, *others = create_probe_inputs(self._spec, 4)[:, None]
+        digests = set()
+        for history in (others[:1], others[1:]):
+            module = self.create_module(weights)
+            for inputs in history:
+                self._run_module(module, inputs)
+            tensor = torch.from_numpy(self._scale_inputs(probe))
+            digests.add(compute_trace_digest(module, tensor, reads_buffers=True))
+            torch_modules.release_module(module, self._shared_modules)
+        if len(digests) > 1:
+            raise InputError(
+                f"model {self._spec.factory!r}: its forward pass reads a buffer or an attribute "
+                "that an earlier pass wrote, so one request would affect another's answer; "
+                "keep no state in evaluation mode"
+            )
 
     def _prepare_module(self, weights: Weights, thread_count: int, reason: str) -> PreparedBackbone:
         logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})

@@ -17,6 +17,7 @@ import numpy as np
 import onnx
 import torch
 from torch.export.graph_signature import InputKind, OutputKind
+from torch.fx.experimental.symbolic_shapes import free_unbacked_symbols
 
 from mirabel.learning.runtime.allowlist.registry import EXACT_OVERLOADS, TRANSLATIONS, Call, require
 from mirabel.learning.runtime.onnx_builder import (
@@ -29,9 +30,12 @@ from mirabel.learning.runtime.onnx_builder import (
     Value,
 )
 from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
+from mirabel.learning.runtime.torch_rows import ErrorGuard
 
 _DTYPES = {torch.float32: FLOAT, torch.int64: INTEGER, torch.bool: BOOLEAN}
 _DROPOUTS = {item for name, item in vars(torch.nn.functional).items() if "dropout" in name}
+_SYMBOLIC_TYPES = (torch.Tensor, torch.SymInt, torch.SymFloat, torch.SymBool)
+_VALUE_DEPENDENCE = "its control flow or its shapes depend on the values of a tensor"
 _EXPORT_LOCK = threading.Lock()  # `torch.export` changes global state
 
 
@@ -70,7 +74,7 @@ def report_export_errors() -> Iterator[None]:
 
 
 def capture_module(module: Any, inputs: Any, dynamic_shapes: Any = None) -> Any:
-    with _AliasGuard():
+    with _CaptureGuard():
         return torch.export.export(module, (inputs,), dynamic_shapes=dynamic_shapes, strict=False)
 
 
@@ -117,15 +121,18 @@ class _StderrFilter:
         return len(text) if threading.get_ident() == self._thread_id else self._stream.write(text)
 
 
-class _AliasGuard(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    def __torch_function__(
-        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
-    ) -> Any:
+class _CaptureGuard(ErrorGuard):
+    def call_function(self, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
         if getattr(function, "__self__", None) is torch.Tensor.data:
             raise UnsupportedModuleError("it uses `.data`, which torch.export does not follow")
         if function in _DROPOUTS and not (keywords["training"] and keywords["p"]):
             return arguments[0]  # as PyTorch does; a capture would copy it, and lose a later write
-        return function(*arguments, **(keywords or {}))
+        result = function(*arguments, **keywords)
+        # A later test of such a value or size raises outside this guard.
+        for value in flatten_values([result]):
+            if isinstance(value, _SYMBOLIC_TYPES) and free_unbacked_symbols(value):
+                raise UnsupportedModuleError(_VALUE_DEPENDENCE)
+        return result
 
 
 def _explain_error(error: Exception) -> str:
@@ -133,7 +140,7 @@ def _explain_error(error: Exception) -> str:
     if "Constraints violated" in summary:
         return "it needs the row count as a Python integer, as in len(x); x.shape[0] does not"
     if "DataDependent" in type(error).__name__:
-        return "its control flow or its shapes depend on the values of a tensor"
+        return _VALUE_DEPENDENCE
     return f"torch.export raised {type(error).__name__}: {summary}"
 
 

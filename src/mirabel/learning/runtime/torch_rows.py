@@ -14,6 +14,36 @@ BATCHED_ROW_COUNT_MAX = 256  # of a pass that `torch_batching` certifies
 warnings.filterwarnings("ignore", "There is a performance drop because we have not yet implemented")
 
 
+class ErrorGuard(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Raises, at its exit, the error of a PyTorch call that the module has caught.
+
+    Reading a tensor's value raises under `vmap` and in a capture, but not for one real row. So the
+    module's handler would compute other features.
+    """
+
+    error: Exception | None = None
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        try:
+            return self.call_function(function, arguments, keywords or {})
+        except Exception as error:
+            self.error = error
+            raise
+
+    def __exit__(self, error_type: Any, *details: Any) -> None:
+        super().__exit__(error_type, *details)
+        try:
+            if self.error is not None and error_type is None:
+                raise self.error
+        finally:
+            self.error = None  # its traceback refers to this object, and to the activations
+
+    def call_function(self, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+        return function(*arguments, **keywords)
+
+
 def call_on_rows(module: Any, inputs: Any) -> Any:
     """Use `vmap`, or a loop if that raises, as it does for control flow that reads values."""
     if len(inputs) > 1:
@@ -24,7 +54,8 @@ def call_on_rows(module: Any, inputs: Any) -> Any:
 
 def call_with_vmap(module: Any, inputs: Any) -> Any:
     # The module may write to its input before it raises.
-    return torch.vmap(lambda row: _call_on_row(module, row))(inputs.clone()).flatten(0, 1)
+    with ErrorGuard():
+        return torch.vmap(lambda row: _call_on_row(module, row))(inputs.clone()).flatten(0, 1)
 
 
 def call_in_loop(module: Any, inputs: Any) -> Any:

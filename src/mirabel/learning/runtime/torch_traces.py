@@ -14,8 +14,10 @@ import torch
 from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
 
 
-def compute_trace_digest(module: Any, inputs: Any) -> bytes:
-    recorder = _Recorder({**get_tensors(module), "": inputs})
+def compute_trace_digest(module: Any, inputs: Any, reads_buffers: bool = False) -> bytes:
+    """Weights count by name. Other tensors count by value, and with `reads_buffers` buffers do."""
+    tensors = dict(module.named_parameters()) if reads_buffers else get_tensors(module)
+    recorder = _Recorder({**tensors, "": inputs})
     # A module that raises for these values has no graph, and its calls until then identify it.
     with contextlib.suppress(Exception), torch.no_grad():
         with recorder:
