@@ -60,6 +60,7 @@ Keeping labels for the remaining epochs makes no difference that these seeds res
 | Encode an update after every step | The reference model's step takes 1.8 ms, and its encoding 21 ms. The copy takes 0.5 ms |
 | One memory file for the copy | A trainer that is starved during the copy would leave nothing |
 | Reserve an upload's labels at once, and release them on a rejection | Not built. The next update could be stored before the verdict, so the used labels would be a set of ranges |
+| Take the labels of a lost `update` file as used up | That lost them if the update was not counted. A copy of its header costs one more atomic write a round, and suffices to ask for the verdict |
 | Count the labels that the store holds | Not built. A busy box's weight would be capped by its memory |
 | Drop the labels of a long outage, as 0.4.0 did, so that they cannot outweigh other boxes' | The coordinators already clip a weight to twice the next largest |
 

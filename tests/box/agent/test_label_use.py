@@ -172,19 +172,34 @@ async def test_labels_of_a_long_outage_or_freeze_count_after_a_reboot(
     await assert_counted_once(training_box, 60)
 
 
-@pytest.mark.parametrize("loss", ["update_file", "manifest"])
+@pytest.mark.parametrize("loss", ["update_files", "manifest"])
 async def test_labels_never_count_twice_if_the_verdict_is_lost(
     training_box, box, monkeypatch, loss
 ):
     await training_box.train()
     await training_box.end_round("uploaded")
-    if loss == "update_file":
-        (box.data_dir / "update").unlink()
+    if loss == "update_files":
+        for path in box.data_dir.glob("update*"):
+            path.unlink()
         training_box.fleet.commit_version()
     else:
         patch_statuses(monkeypatch, [create_reply(UploadStatus("unknown", reason="pruned"))])
     await training_box.boot()
     await assert_counted_once(training_box, 0)
+
+
+@pytest.mark.parametrize(("is_counted", "example_count"), [(True, 0), (False, 40)])
+async def test_verdict_decides_on_the_labels_of_a_lost_update_file(
+    training_box, box, monkeypatch, is_counted, example_count
+):
+    await training_box.train()
+    await training_box.end_round("uploaded")
+    (box.data_dir / "update").unlink()
+    if not is_counted:
+        patch_statuses(monkeypatch, [create_reply(UploadStatus("absent"))])
+    await training_box.boot()
+    await assert_counted_once(training_box, example_count)
+    assert all(len(upload[1]) for upload in training_box.fleet.uploads)
 
 
 @pytest.mark.parametrize("is_agent_restarted", [False, True])

@@ -64,6 +64,8 @@ class Uploader:
         self._round_start = (time.monotonic(), context.shared_state.get_serving_s())
         stored = self._outbox.read_upload()
         was_refused = stored is not None and self._outbox.was_refused(stored)
+        if stored is None:  # like a refused update, a header is not sent, and awaits its verdict
+            stored, was_refused = self._outbox.read_header(), True
         labels = self._outbox.load_label_range(self._get_log_end())
         fleet, model = context.config.fleet, context.model
         codec = get_policy(fleet.policy, fleet.policy_overrides).codec

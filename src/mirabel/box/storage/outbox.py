@@ -44,6 +44,7 @@ _decode_record = msgspec.msgpack.Decoder(_Record).decode
 class Outbox:
     def __init__(self, data_dir: Path) -> None:
         self._path = data_dir / "update"
+        self._header_path = data_dir / "update_header"
         self._position_path = data_dir / "label_position.json"
         self._refusal_path = data_dir / "refused_update"
         self._labels: LabelRange | None = None  # of the update that `read_upload` returned
@@ -51,8 +52,8 @@ class Outbox:
     def load_label_range(self, log_end: LogPosition) -> LabelRange:
         """Return the stored update's range, or an empty one. Call this after `read_upload`.
 
-        A lost update may have counted every label before `log_end`. Only the position file proves
-        otherwise, because `write_upload` deletes it.
+        An update that is lost with its header may have counted every label before `log_end`. Only
+        the position file proves otherwise, because `write_upload` deletes it.
         """
         if (labels := self._labels) is None:
             try:
@@ -78,7 +79,9 @@ class Outbox:
             payload=memoryview(upload.payload),
         )
         remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
-        write_atomically(self._path, msgspec.msgpack.encode(record), mode=0o600)
+        header = msgspec.structs.replace(record, payload=memoryview(b""))
+        for path, content in ((self._header_path, header), (self._path, record)):
+            write_atomically(path, msgspec.msgpack.encode(content), mode=0o600)
 
     def record_refusal(self, upload: Upload) -> None:
         write_atomically(self._refusal_path, _compute_header_checksum(upload).encode())
@@ -90,16 +93,23 @@ class Outbox:
 
     def read_upload(self) -> Upload | None:
         """Return the stored update, or `None` if there is none or it is corrupt."""
+        return self._read_file(self._path)
+
+    def read_header(self) -> Upload | None:
+        """Return the latest update without its payload, which suffices to ask for its verdict."""
+        return self._read_file(self._header_path)
+
+    def _read_file(self, path: Path) -> Upload | None:
         try:
-            record = _decode_record(self._path.read_bytes())
-            if compute_digest(record.payload) != record.digest:
+            record = _decode_record(path.read_bytes())
+            if path == self._path and compute_digest(record.payload) != record.digest:
                 raise ValueError("the payload does not match its digest")
             if record.header_checksum not in (None, _compute_header_checksum(record)):
                 raise ValueError("the header does not match its checksum")
         except FileNotFoundError:
             return None
         except (OSError, ValueError) as error:
-            logger.error("update_file_corrupt", extra={"path": self._path, "error": str(error)})
+            logger.error("update_file_corrupt", extra={"path": path, "error": str(error)})
             return None
         if end := record.label_log_end:
             self._labels = LabelRange(record.label_log_start or end, end)
