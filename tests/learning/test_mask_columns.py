@@ -86,6 +86,9 @@ def test_lists_with_one_meaning_are_read(tmp_path, cells, expected):
         ("yes;yes", "yes;"),
         ("0;1", "1;0", ""),
         ("2;0;0", "0;1;3"),
+        ("1;0", "0;1", "1;"),
+        ("1;0", "0;1", "1"),
+        ("0;1", "1;"),
     ],
 )
 def test_a_cell_with_two_meanings_is_named(tmp_path, cells):

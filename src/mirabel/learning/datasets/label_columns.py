@@ -232,11 +232,15 @@ def _find_positional_cell(items: _Items, known_names: set[str]) -> str | None:
     lists = {tuple(values) for values in items.values() if values}
     has_one_length = len(set(map(len, lists))) == 1
     has_only_pairs = lists <= {("0", "1"), ("1", "0")}
+    # Indices ascend and end in no gap, so either sign makes 0 and 1 alone a ragged mask.
+    is_ragged_mask = all({*values} <= {"0", "1"} for values in lists) and (
+        ("1", "0") in lists or any(SEPARATOR_PATTERN.fullmatch(cell.strip()[-1:]) for cell in items)
+    )
     for cell, values in items.items():
         distinct = set(values)
         has_repeat = len(distinct) < len(values)
         if len(values) > 1 and distinct <= _FLAGS:
-            if has_repeat or has_only_pairs or distinct != {"0", "1"}:
+            if has_repeat or has_only_pairs or is_ragged_mask or distinct != {"0", "1"}:
                 return cell
         elif has_one_length and not distinct <= known_names:
             is_swapped_pair = len(values) == len(lists) == 2 and (values[1], values[0]) in lists
