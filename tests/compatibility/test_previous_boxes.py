@@ -14,6 +14,9 @@ import numpy as np
 import pytest
 
 from mirabel.cluster.local import LocalCluster
+from mirabel.cluster.ports import PortReservation
+from mirabel.cluster.provisioning import provision_fleet
+from tests.support.clusters import create_plan
 from tests.support.waiting import wait_until
 
 PREVIOUS_RELEASE, PREVIOUS_COMMIT = "0.4.0", "eedcd8e"
@@ -28,6 +31,15 @@ with PortReservation() as ports:
     options = {"box_count": 3, "coordinator_count": 3, "round_period_s": 2.0, "tls": True}
     plan = create_plan(Path.cwd(), ports, **options)
     provision_fleet(Path("../fleet").resolve(), plan, bootstrap=True)
+"""
+READING_SCRIPT = """
+import sys
+from pathlib import Path
+from mirabel.box.config import BoxConfig
+from mirabel.common.toml_files import read_toml
+
+for name in sys.argv[1:]:
+    read_toml(Path(name), BoxConfig)
 """
 
 
@@ -107,3 +119,12 @@ def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_pa
         wait_until(lambda: read_oldest_version() >= restored_version)
         versions = {box.id: box.software_version for box in client.list_boxes()}
         assert versions == dict.fromkeys(box_ids, PREVIOUS_RELEASE)
+
+
+def test_previous_release_reads_the_box_configuration_of_a_new_fleet(tmp_path):
+    options, fleet = extract_previous_release(tmp_path / "previous"), tmp_path / "fleet"
+    with PortReservation() as ports:
+        provision_fleet(fleet, create_plan(tmp_path, ports, box_count=1, tls=True), bootstrap=True)
+    # `enroll` writes the template's settings with the same encoder.
+    paths = [fleet / "nodes/box-0000/config.toml", fleet / "operator/box-template.toml"]
+    subprocess.run([sys.executable, "-c", READING_SCRIPT, *paths], check=True, **options)

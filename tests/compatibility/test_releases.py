@@ -91,6 +91,14 @@ def assert_history_and_credentials(cluster, expected):
     if "kept_tags" in expected:  # they followed the backup
         tags = {box.id: box.tags for box in cluster.create_operator_client().list_boxes()}
         assert tags["kept"] == expected["kept_tags"]
+    if "viewers" in expected:  # the replacement followed the backup too
+        current, replaced = (
+            OperatorClient(cluster.layout.operator_config_file, credential=credential)
+            for credential in expected["viewers"]
+        )
+        assert current.send_with_failover("GET", "/metrics")
+        with pytest.raises(OperationError, match="credential"):
+            replaced.send_with_failover("GET", "/metrics")
 
 
 def assert_same_answers(cluster, expected):

@@ -6,7 +6,8 @@ from mirabel.box.storage.frames import FrameSettings
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
 
 
-class ServerSettings(Settings, frozen=True):
+# A file omits the defaults, so a box of the previous release can read it despite a new key.
+class ServerSettings(Settings, frozen=True, omit_defaults=True):
     # With both files the listener speaks TLS. An address other than loopback requires them, unless
     # `allow_plaintext` is set.
     certificate_file: Path | None = None
