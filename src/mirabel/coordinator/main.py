@@ -150,7 +150,7 @@ def _create_application(node: Node) -> web.Application:
         OperatorRoutes(node),
         InventoryRoutes(node),
         PrivacyRoutes(node, small_steps),
-        PublishingRoutes(node),
+        PublishingRoutes(node, small_steps),
         MaintenanceRoutes(node),
     ):
         application.add_routes(routes.list_routes())

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 from collections import Counter
 
+from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.protocol.replica import Replica
@@ -47,6 +48,21 @@ class SmallSteps:
             return True  # the pruned steps after it may have been small
         fleet_ids = await self._read_fleet_ids(head)
         return any(key.round <= number and box_id not in ids for number, ids in fleet_ids.items())
+
+    async def check_rollback(self, head: Head, version: int, box_ids: set[str]) -> None:
+        """Refuse to make a model current that a small step keeps from one of `box_ids`."""
+        if self.is_shared(head) or head.has_earlier_small_steps is False:
+            return
+        old = (await self._replica.archive.read_catalog(head)).find_version(version)
+        keys = {item.model for item in old.models.values()} if old else set()
+        keys -= {item.model for item in head.current.models.values()}
+        for number, ids in (await self._read_fleet_ids(head)).items():
+            if any(key.round <= number for key in keys) and (later_ids := box_ids - ids):
+                raise CommandRefusedError(
+                    f"box {min(later_ids)} is not on record for round {number}, and could derive a "
+                    f"step of one or two boxes from version {version}; roll back to a later "
+                    "version, or run `mirabel rollback` with --accept-small-steps"
+                )
 
     async def _read_fleet_ids(self, head: Head) -> FleetIds:
         """A round whose manifest cannot be read counts as a small step of no known box."""

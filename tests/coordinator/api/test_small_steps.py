@@ -306,6 +306,23 @@ async def test_later_box_gets_no_file_from_before_the_last_small_step(replica, i
     assert await list_statuses(replica, "a", await list_digests()) == [200, 404] + [200] * 6
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_rollback_that_reveals_a_small_step_to_a_later_box_needs_a_confirmation(
+    replica, is_upgraded
+):
+    await commit_step(replica, "a")
+    await (remove_setting(replica) if is_upgraded else run_command(replica, "small-steps", "off"))
+    await send_report(replica, "b")
+    with pytest.raises(OperationError, match=r"box b .* --accept-small-steps"):
+        await run_command(replica, "rollback", "1")
+    await run_command(replica, "rollback", "2")  # every box has the current model
+    for _ in range(2):
+        await commit_step(replica, "abc")
+    await run_command(replica, "rollback", "4")  # it follows the last small step
+    await run_command(replica, "rollback", "1", "--accept-small-steps")
+    assert (await run_command(replica, "status"))["fleet"]["model"]["version"] == 7
+
+
 async def test_version_1_stays_withheld_after_the_small_steps_are_pruned(replica, monkeypatch):
     """The oldest stored delta gives the model after the last small step."""
     monkeypatch.setattr("mirabel.coordinator.protocol.records.RETAINED_VERSION_COUNT", 3)

@@ -121,12 +121,20 @@ def list_versions(
 def roll_back(
     version: VersionArgument,
     _force: Annotated[bool, typer.Option("--force", hidden=True)] = False,  # for older scripts
+    accept_small_steps: Annotated[
+        bool,
+        typer.Option(
+            "--accept-small-steps",
+            help="Roll back although a later box can then derive steps of one or two other boxes.",
+        ),
+    ] = False,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Commit the weights of VERSION again, under a new and higher version."""
-    _print_fleet_state(create_operator_client(data_dir, config).roll_back(version), json)
+    client = create_operator_client(data_dir, config)
+    _print_fleet_state(client.roll_back(version, accept_small_steps), json)
 
 
 @application.command("freeze", rich_help_panel=_PANEL)

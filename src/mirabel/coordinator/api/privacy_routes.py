@@ -43,13 +43,17 @@ class PrivacyRoutes:
         )
 
 
+def list_active_box_ids(node: Node) -> set[str]:
+    entries = node.registry.entries
+    revoked_ids = {box_id for box_id, entry in entries.items() if entry.revoked}
+    return (entries.keys() | node.monitor.telemetry.boxes.keys()) - revoked_ids
+
+
 def list_privacy_warnings(node: Node) -> list[str]:
     """Warn if the setting does not suit the fleet's size. The size changes no stored state."""
     if node.waiting_reason is not None:
         return []
-    entries = node.registry.entries
-    revoked_ids = {box_id for box_id, entry in entries.items() if entry.revoked}
-    box_count = len((entries.keys() | node.monitor.telemetry.boxes.keys()) - revoked_ids)
+    box_count = len(list_active_box_ids(node))
     is_shared = node.get_fleet_state().shares_small_steps
     if is_shared and box_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
         return [

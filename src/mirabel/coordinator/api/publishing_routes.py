@@ -8,6 +8,7 @@ from aiohttp import hdrs, web
 from mirabel.common.errors import InputError
 from mirabel.common.structs import PositiveInt
 from mirabel.coordinator.api.command_leases import read_command_body
+from mirabel.coordinator.api.privacy_routes import list_active_box_ids
 from mirabel.coordinator.api.replies import (
     create_command_reply,
     create_json_reply,
@@ -18,6 +19,7 @@ from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange
+from mirabel.coordinator.small_steps import SmallSteps
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     INT8_METADATA,
@@ -30,8 +32,9 @@ from mirabel.wire.publishing import GateData, Publication
 
 
 class PublishingRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, small_steps: SmallSteps) -> None:
         self._node = node
+        self._small_steps = small_steps
         self._replica = node.replica
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -74,6 +77,10 @@ class PublishingRoutes:
     async def _post_rollback(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
+        is_accepted = request.query.get("accept_small_steps", "false")
+        if not parse_parameter("accept_small_steps", is_accepted, bool):
+            head, _ = await self._replica.head_store.read_existing_head()
+            await self._small_steps.check_rollback(head, version, list_active_box_ids(self._node))
         await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
