@@ -96,9 +96,9 @@ def assert_history_and_credentials(cluster, expected):
             OperatorClient(cluster.layout.operator_config_file, credential=credential)
             for credential in expected["viewers"]
         )
-        assert current.send_with_failover("GET", "/metrics")
+        current.send_with_failover("GET", "/v1/credential")
         with pytest.raises(OperationError, match="credential"):
-            replaced.send_with_failover("GET", "/metrics")
+            replaced.send_with_failover("GET", "/v1/credential")
 
 
 def assert_same_answers(cluster, expected):
@@ -156,7 +156,8 @@ def assert_fleet_resumes(root, name):
             assert "top" in promote_canary(client, force=True).gate_accuracies
         version, digest = list(expected["digests"].items())[1]
         # A download checks each file's digest, and folds scales into their base.
-        content = client.download_model(client.roll_back(int(version)).model.version)
+        state = client.roll_back(int(version), accept_small_steps=True)  # two boxes trained it
+        content = client.download_model(state.model.version)
         assert compute_digest(content) == digest
 
 
