@@ -15,15 +15,12 @@ from mirabel.learning.model.base_weights import export_model, split_model
 from mirabel.learning.model.model_files import decode_tensors
 from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.scale_gradients import ScaleGradients, create_scaled_network
-from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
-from mirabel.scheduling.detection import CERTAIN_SCORE
-from tests.support.alignment import anchor_version_1, create_frames, train_version_1
+from tests.support.alignment import ALARM, anchor_version_1, create_frames, train_version_1
 from tests.support.scales import SCALES_POLICY, list_examples, measure_errors
 
 FOG = create_frames(400, 2, has_fog=True)
-ALARM = TrainingFocus((int(CERTAIN_SCORE),) * 2, (0.0, 0.0), drifted_cameras=((0, 0.0),))
 ON_VARIANT = ALARM._replace(drift_scores=(0, 0))
 
 

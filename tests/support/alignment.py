@@ -12,10 +12,13 @@ from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.policy.settings import CentralSettings
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
 from mirabel.learning.training.central import train_centrally
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.scheduling.detection import CERTAIN_SCORE
 from tests.support.scales import SCALES_POLICY
 
 SIDE, WIDTH = 16, 16
 TASKS = (TaskSpec("texture", 4), TaskSpec("tint", 2))
+ALARM = TrainingFocus((int(CERTAIN_SCORE),) * 2, (0.0, 0.0), drifted_cameras=((0, 0.0),))
 
 
 class TextureNetwork(nn.Module):

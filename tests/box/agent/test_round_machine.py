@@ -60,6 +60,15 @@ def test_last_step_is_recovered_once_and_only_when_the_upload_is_due(machine):
     assert machine.get_job().stop_time_s is None
 
 
+@pytest.mark.parametrize(("trains_scales", "stop_time_s"), [(False, 90.8), (True, 108.0)])
+def test_model_of_scales_does_not_stop_early_for_a_whole_models_bytes(trains_scales, stop_time_s):
+    models = ModelPlanner([BASE], BASE, VariantSelector(3))
+    machine = RoundMachine(120.0, models, None, update_bytes=2_000_000)
+    pointer = ModelPointer(1, "a", trains_scales=trains_scales)
+    machine.accept_directive(replace(create_directive(120.0), model=pointer), 0.0)
+    assert machine.get_job().stop_time_s == pytest.approx(stop_time_s, abs=0.1)
+
+
 def test_checkpoint_of_a_late_trainer_is_uploaded_until_the_round_ends(machine):
     machine.handle_timer(110.0)
     assert machine.finish_recovery(KEY, None, 110.0) == [UploadResult(5, "trainer_late")]

@@ -135,7 +135,7 @@ class RoundMachine:
     ) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent.
 
-        `update_bytes` is the expected size of an update.
+        `update_bytes` is the expected size of an update, unless the model trains scales.
         """
         self._round_period_s = round_period_s
         self._agent_start_time_s = agent_start_time_s
@@ -153,7 +153,7 @@ class RoundMachine:
         self._checkpoint: Checkpoint | None = None
         self._recovery_time_min_s = -math.inf
         self._recovery = _Recovery.UNTRIED
-        self._expected_update_bytes = self._update_bytes = update_bytes
+        self._expected_update_bytes, self._update_bytes = update_bytes, 0
         self.key = RoundKey(0, 0) if stored is None else _get_key(stored)
         self.last_result = UploadResult(0, None)
         self.wake_time_s = math.inf
@@ -325,7 +325,7 @@ class RoundMachine:
         if (stop_time_s := self._get_stop_time_s()) is not None:
             self._planner.record_checkpoint(now_s - stop_time_s, completed=completed)
         if checkpoint.payload is not None:
-            self._update_bytes = max(len(checkpoint.payload), self._expected_update_bytes)
+            self._update_bytes = len(checkpoint.payload)
 
     def _choose_update(self, directive: Directive, now_s: float) -> list[Effect]:
         """Take the trainer's checkpoint, or its last finished step once the upload is due."""
@@ -397,8 +397,12 @@ class RoundMachine:
 
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
         duration_s = max(self._end_time_s - self._start_time_s, 0.0)
+        expected_bytes = 0 if directive.model.trains_scales else self._expected_update_bytes
         return self._planner.plan_upload(
-            directive.upload_lead_s, self._update_bytes, self.is_urgent, duration_s
+            directive.upload_lead_s,
+            max(self._update_bytes, expected_bytes),
+            self.is_urgent,
+            duration_s,
         )
 
 

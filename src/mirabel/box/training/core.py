@@ -28,6 +28,10 @@ from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import AnyStep, TrialStep, VariantLearner
 from mirabel.scheduling.demand import TaskGuidance
 
+# An empty checkpoint ends the box's round. A new drift's first alignment gets this long past the
+# stop, since the boxes that miss a first round found separate variants.
+ALIGNMENT_TIMEOUT_S = 5.0
+
 
 def compute_learner_seed(box_id: str, seed: int) -> int:
     return zlib.crc32(f"{box_id} {seed}".encode())
@@ -98,12 +102,14 @@ class TrainerCore:
             self._stop_training()
             return Progress(math.inf)
         if job.stop_time_s is None or now_s >= job.stop_time_s:
-            if job.stop_time_s is not None and not self._is_checkpoint_sent:
+            if now_s >= self._get_checkpoint_time_s(job, learner):
                 self._is_checkpoint_sent = True
                 return Progress(now_s, self._build_checkpoint(job, learner))
-            if isinstance(self._step, Step):
+            if isinstance(self._step, Step) and self._step.kind != "alignment":
                 self._stop_training()
-            return self._advance_step(job, learner, now_s, math.inf)
+            progress = self._advance_step(job, learner, now_s, math.inf)
+            due_time_s = max(self._get_checkpoint_time_s(job, learner), now_s)
+            return progress._replace(wake_time_s=min(progress.wake_time_s, due_time_s))
         self._is_checkpoint_sent = False
         return self._advance_step(job, learner, now_s, job.stop_time_s)
 
@@ -121,6 +127,11 @@ class TrainerCore:
     def take_adapted_heads(self) -> AdaptedHeads | None:
         """Return new heads for the server, if any. Call this after `run_next_step`."""
         return None if self._learner is None else self._learner.take_adapted_heads()
+
+    def _get_checkpoint_time_s(self, job: TrainingJob, learner: VariantLearner) -> float:
+        if job.stop_time_s is None or self._is_checkpoint_sent:
+            return math.inf
+        return job.stop_time_s + (ALIGNMENT_TIMEOUT_S if learner.is_awaiting_alignment else 0)
 
     def _plan_trial(self, job: TrainingJob, learner: VariantLearner) -> TrialStep | None:
         if job.trial is not None and job.trial != self._finished_trial:

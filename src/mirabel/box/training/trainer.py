@@ -81,7 +81,7 @@ class Trainer:
     def run_next_step(self, now_s: float) -> float:
         """Return when to call this again."""
         cpu_start_s, job = time.process_time(), self._core.job
-        cameras = job.focus.drifted_cameras if job and job.stop_time_s is not None else ()
+        cameras = job.focus.drifted_cameras if job else ()
         if cameras:
             self._core.add_frames(self._shared_state.cameras.take_frames(cameras))
         wake_time_s, message, has_run_step, has_new_snapshot = self._core.run_next_step(now_s)

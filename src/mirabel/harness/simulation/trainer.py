@@ -77,7 +77,7 @@ class SimulatedTrainer:
 
     def run_next_step(self, now_s: float) -> TrainerMessage | None:
         self._now_s, job = now_s, self._core.job
-        if job and job.stop_time_s is not None and job.focus.drifted_cameras:
+        if job and job.focus.drifted_cameras:
             self._core.add_frames(self._take_frames(job.focus.drifted_cameras))
         self.wake_time_s, message, has_run_step, _ = self._core.run_next_step(now_s)
         if has_run_step:

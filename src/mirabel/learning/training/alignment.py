@@ -23,6 +23,7 @@ BATCH_SIZE = 32
 _STATISTIC_NAMES = (scales.RUNNING_MEAN, scales.RUNNING_LOG_DEVIATION)
 _PASS_COUNT = 3
 _ROUND_BATCH_COUNT_MAX = 6
+_DECIDING_BATCH_COUNT = 4
 _WINDOW_BATCH_COUNT = 12  # an estimate is the mean of this many, so it follows a slow change
 # The share of each layer's difference from its target that is corrected. It compounds over the
 # layers, so a model with fewer than this count gets the share that compounds to the same.
@@ -83,6 +84,12 @@ class Aligner:
             for name in model.parameter_shapes.keys() - _STATISTIC_NAMES
         )
         self._network, self._round_batch_count = None, 0
+
+    @property
+    def expects_estimate(self) -> bool:
+        """Whether it has an estimate, or a few more passes may give the drift's first."""
+        is_new = len(self._changes) < _DECIDING_BATCH_COUNT and CLASS_MOMENTS in self._stable
+        return is_new or self.estimate is not None
 
     def add_frames(self, frames: Array) -> None:
         if CLASS_MOMENTS in self._stable and self._round_batch_count < _ROUND_BATCH_COUNT_MAX:

@@ -115,6 +115,12 @@ class LocalLearner:
     def step_count(self) -> int:
         return 0 if self._round is None else self._round.trajectory.step_count
 
+    @property
+    def is_awaiting_alignment(self) -> bool:
+        """Whether the box has a new drift and no update, but may soon have one."""
+        is_new = bool(self._drifted_cameras) and self._is_alarmed and self.get_progress() is None
+        return is_new and self._aligner is not None and self._aligner.expects_estimate
+
     def add_examples(
         self, examples: Examples, now_s: float, positions: Array | None = None
     ) -> None:
@@ -204,7 +210,7 @@ class LocalLearner:
     def plan_step(self, now_s: float) -> Step | None:
         """Return the next step, or `None` if there is nothing to train on until more arrives."""
         settings, costs = self._settings, self._costs
-        if self._round is not None and (step := self._plan_alignment(self._round, now_s)):
+        if step := self.plan_alignment(now_s):
             return step
         if self._round is None or self._sample_credit < settings.batch_size:
             return None
@@ -222,6 +228,24 @@ class LocalLearner:
         )
         self._uncharged_operations.total = 0.0
         return Step(units, batch, kind)
+
+    def plan_alignment(self, now_s: float) -> Step | None:
+        """Labels overrule alignment: many on this box, or any that the base has learned."""
+        aligner, state = self._aligner, self._round
+        if not (aligner and state and self._drifted_cameras) or state.has_batch_statistics:
+            return None
+        frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
+        has_new_drift = self._is_alarmed and frame_count == 0
+        if frame_count >= _STATISTICS_FRAME_COUNT_MIN or (
+            aligner.has_labelled_base and not has_new_drift
+        ):
+            return None
+        self._apply_estimate(state, aligner)  # of earlier rounds
+        if (frames := aligner.plan_pass()) is None:
+            return None
+        row_count = len(frames) // _PASS_COUNT_PER_STEP
+        units = compute_step_units(self._model, self._costs, row_count, OperationCounter())
+        return Step(units, Batch(frames, np.zeros(0, np.intp), np.zeros(0, np.int64)), "alignment")
 
     def run_step(self, step: Step) -> None:
         if self._round is None:
@@ -292,24 +316,6 @@ class LocalLearner:
         self._optimizer.start_round()
         state.restart_steps({})
         state.scale_gradients = None
-
-    def _plan_alignment(self, state: _Round, now_s: float) -> Step | None:
-        """Labels overrule alignment: many on this box, or any that the base has learned."""
-        aligner = self._aligner
-        if aligner is None or not self._drifted_cameras or state.has_batch_statistics:
-            return None
-        frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
-        has_new_drift = self._is_alarmed and frame_count == 0
-        if frame_count >= _STATISTICS_FRAME_COUNT_MIN or (
-            aligner.has_labelled_base and not has_new_drift
-        ):
-            return None
-        self._apply_estimate(state, aligner)  # of earlier rounds
-        if (frames := aligner.plan_pass()) is None:
-            return None
-        row_count = len(frames) // _PASS_COUNT_PER_STEP
-        units = compute_step_units(self._model, self._costs, row_count, OperationCounter())
-        return Step(units, Batch(frames, np.zeros(0, np.intp), np.zeros(0, np.int64)), "alignment")
 
     def _apply_estimate(self, state: _Round, aligner: Aligner) -> None:
         if aligner.estimate is state.estimate:

@@ -61,6 +61,10 @@ class VariantLearner:
         self._focus = TrainingFocus()
         self._label_fractions: tuple[float, ...] = ()
 
+    @property
+    def is_awaiting_alignment(self) -> bool:
+        return self._learner.is_awaiting_alignment
+
     def start_round(
         self, base_weights: Weights, version: int, variant: int, used_position: int | None = None
     ) -> None:
@@ -118,10 +122,10 @@ class VariantLearner:
         return TrialStep(units, trial, weights, rows)
 
     def plan_step(self, now_s: float, has_training: bool = True) -> Step | AdaptationStep | None:
-        """Without `has_training`, return only steps that do not change the update."""
+        """Without `has_training`, return only steps whose result outlasts the round."""
         if self._adapter is not None and (step := self._adapter.plan_step(now_s)):
             return step
-        return self._learner.plan_step(now_s) if has_training else None
+        return (self._learner.plan_step if has_training else self._learner.plan_alignment)(now_s)
 
     def run_step(self, step: AnyStep) -> TrialResult | None:
         if isinstance(step, TrialStep):
