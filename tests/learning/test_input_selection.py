@@ -106,6 +106,23 @@ def test_dusk_keeps_its_variant_and_its_onset_and_alarms_only_for_scales(trains_
     assert (focus.is_alarmed, focus.onsets_s[0] < 2) == (trains_scales, True)
 
 
+def test_camera_that_alternates_between_two_conditions_is_left_to_its_labels():
+    box = create_unlabelled_box(create_offer(1, brightness=NIGHT))
+    for box.now_s in range(100):
+        frames = [
+            draw_frames(box.generator, item, 1)
+            for item in np.resize([DAY, DAY, NIGHT, NIGHT, NIGHT], 16)
+        ]
+        box.selector.observe_frames(0, box.now_s + np.arange(16) / 16, np.concatenate(frames))
+        box.selector.review_choice(box.now_s + 1)
+        assert box.now_s < 3 or (box.selector.requested_variant, box.selector.has_drift) == (
+            None,
+            False,
+        )
+    assert list_trained_conditions(box) == [DAY, NIGHT]
+    assert box.run(10, [], NIGHT) == 1
+
+
 def test_labels_revoke_a_variant_that_the_inputs_match():
     box = Box(replace(create_offer(1, brightness=NIGHT), error_rates=()), tasks=(0,) * 2)
     assert box.run(3, [0.4, 0.9], NIGHT) == 1

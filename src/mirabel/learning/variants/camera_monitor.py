@@ -8,6 +8,7 @@ import numpy as np
 
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.variants.signatures import (
+    SCENE_DISTANCE,
     WINDOW_SCENE_COUNT,
     SignatureSpace,
     compute_noise,
@@ -28,6 +29,8 @@ _SCENE_DIFFERENCE_MIN, _MOTION_DIFFERENCE_MIN = 0.25, 0.05
 _STILL_INTERVAL_S = 1.0  # a view that does not change still adds one scene in this time
 _SCENE_COUNT_MIN = 6
 _CHANGE_DISTANCE_MIN = 14.0  # between two parts of the window, in standard errors
+# A camera alternates between conditions once this many more windows had two of them than one.
+_MIXED_WINDOW_COUNT_MIN, _MIXED_WINDOW_COUNT_MAX = 1.5, 4.0
 
 
 class View(NamedTuple):
@@ -47,11 +50,17 @@ class CameraMonitor:
         self._statistics: list[Array] = []
         self._thumbnails: list[Array] = []
         self._times_s: list[float] = []
+        self._new_scene_count, self._mixed_window_count = 0, 0.0
         self._requested_at_s, self._gap_s = -math.inf, 0.0
         self._sampled_at_s = self._failed_at_s = -math.inf
         self._checksum: int | None = None
         # When each of these began, or infinity.
         self._failing_since_s = self._blank_since_s = self._frozen_since_s = math.inf
+
+    @property
+    def is_mixed(self) -> bool:
+        """Whether its scenes alternate between conditions, as under street lamps."""
+        return self._mixed_window_count > _MIXED_WINDOW_COUNT_MIN
 
     def record_requests(self, requested_at_s: float, failed_at_s: float) -> None:
         """The arguments are the times of the last request, and of the last invalid one or 0."""
@@ -83,6 +92,7 @@ class CameraMonitor:
                 self._times_s.append(time_s)
                 rows.append(row)
         self._drop_scenes(len(self._times_s) - WINDOW_SCENE_COUNT)
+        self._new_scene_count += len(rows)
         self._sampled_at_s = float(times_s[-1])
         previous, self._checksum = self._checksum, zlib.crc32(frames[-1].tobytes())
         if previous != self._checksum or (statistics != statistics[-1]).any():
@@ -101,14 +111,22 @@ class CameraMonitor:
         return "frozen" if self._sampled_at_s - self._frozen_since_s >= duration_min_s else None
 
     def compute_view(self, space: SignatureSpace) -> View | None:
-        """Return `None` if too few scenes have followed the last change."""
+        """Return `None` if too few scenes have followed the last change, or if they are mixed."""
         if len(self._times_s) < _SCENE_COUNT_MIN:
             return None
         statistics = np.array(self._statistics)
         positions = space.locate_statistics(statistics)
+        step = min(self._new_scene_count / WINDOW_SCENE_COUNT, 1)
+        count = self._mixed_window_count + (step if _has_outlier(positions) else -step)
+        self._new_scene_count, self._mixed_window_count = (
+            0,
+            min(max(count, 0), _MIXED_WINDOW_COUNT_MAX),
+        )
+        if self.is_mixed:
+            return None
         start = _find_change(positions)
         self._drop_scenes(start)
-        if len(self._times_s) < _SCENE_COUNT_MIN:
+        if len(self._times_s) < _SCENE_COUNT_MIN or _has_outlier(positions[start:], 2):
             return None
         thumbnails = np.array(self._thumbnails)
         motion = math.sqrt(np.square(thumbnails[1:] - thumbnails[:-1]).mean())
@@ -132,6 +150,17 @@ class CameraMonitor:
     def _drop_scenes(self, count: int) -> None:
         for column in (self._statistics, self._thumbnails, self._times_s):
             del column[: max(count, 0)]
+
+
+def _has_outlier(positions: Array, count_min: int = 1) -> bool:
+    """A strong drift also spreads its scenes more widely."""
+    # The median along the direction of the farthest scene, which lies in one of two clusters.
+    mean = positions.mean(axis=0)
+    axis = positions[np.square(positions - mean).sum(axis=1).argmax()] - mean
+    offset = np.sort((positions - mean) @ axis)[len(positions) // 2]
+    center = mean + axis * offset / (axis @ axis or 1)
+    limit = max(SCENE_DISTANCE**2, 0.6 * center @ center)
+    return bool((np.square(positions - center).sum(axis=1) > limit).sum() >= count_min)
 
 
 def _find_change(positions: Array) -> int:

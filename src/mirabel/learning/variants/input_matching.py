@@ -33,6 +33,7 @@ _HISTORY_VIEW_COUNT_MAX = 2000
 class Camera:
     monitor: CameraMonitor
     view: View | None = None  # the latest; it outlasts a fault
+    was_mixed: bool = False  # until its next view is matched
     is_drifted: bool = False
     is_unmatched: bool = False  # it has drifted, and no variant is for that
     is_confirmed: bool = False  # its inputs clearly are those of its variant
@@ -56,6 +57,11 @@ class InputMatcher:
         self.positions: dict[int, Array] = {}  # of the variants' signatures
         self._offers: tuple[VariantPointer, ...] = ()
         self._first_scenes: list[Array] = []
+
+    @property
+    def label_space(self) -> SignatureSpace | None:
+        """`space`, unless a mixed camera makes it unknown which labels are of the present."""
+        return None if any(item.was_mixed for item in self.cameras.values()) else self.space
 
     def open_camera(self, index: int, name: str = "") -> Camera:
         """Return the camera at `index`. It starts anew if that has another name now."""
@@ -84,7 +90,10 @@ class InputMatcher:
                 self._set_space(create_reference(np.array(self._first_scenes)))
         elif len(scenes):
             camera.view = view = camera.monitor.compute_view(self.space) or camera.view
-            if view and not camera.is_drifted and _measure_drift(view, view.position) < 1:
+            if camera.monitor.is_mixed:  # only labels can choose its model
+                camera.view, camera.was_mixed = None, True
+                camera.is_unmatched = camera.is_confirmed = False
+            elif view and not camera.is_drifted and _measure_drift(view, view.position) < 1:
                 camera.history_count = min(camera.history_count + 1, _HISTORY_VIEW_COUNT_MAX)
                 old = view.statistics if camera.history is None else camera.history
                 camera.history = old + (view.statistics - old) / camera.history_count
@@ -93,6 +102,9 @@ class InputMatcher:
         """Return the model for `camera`, which `current` answers now, and update its flags."""
         if (view := camera.view) is None or (space := self.space) is None:
             return current
+        was_mixed, camera.was_mixed = camera.was_mixed, False
+        if current != STABLE and was_mixed and _measure_drift(view, view.position) > 1:
+            camera.overrides[current] = view.statistics
         if current != STABLE and current not in self.positions:
             camera.overrides.setdefault(current, view.statistics)
         overrides = {key: space.locate_statistics(item) for key, item in camera.overrides.items()}

@@ -199,7 +199,7 @@ class VariantSelector:
         self.inputs.add_frames(entry, times_s, frames)
 
     def observe_labels(self, examples: Examples, now_s: float) -> None:
-        if space := self.inputs.space:
+        if space := self.inputs.label_space:
             present = [item.view.position for item in self._cameras.values() if item.view]
             known = list(self.inputs.positions.values())
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
@@ -297,6 +297,8 @@ class VariantSelector:
             or self._list_camera_tasks(key).isdisjoint(self._assumed_label_counts)
             or self.get_camera_model(key) == STABLE
         ]
+        mixed = (key for key, camera in self._cameras.items() if camera.monitor.is_mixed)
+        confirmed += [key for key in mixed if self.get_camera_model(key) != STABLE]
         others = [item for item in matches.values() if item not in (STABLE, self.variant)]
         variant = self.variant if confirmed else next(iter(others), STABLE)
         cameras = [key for key, item in matches.items() if item == variant != STABLE]
@@ -470,7 +472,7 @@ class VariantSelector:
     def _create_label_filter(self) -> LabelFilter:
         """A task learns what its drifted cameras see, or else what any of its cameras does."""
         views = {key: item.view for key, item in self._cameras.items() if item.view}
-        space, late = self.inputs.space, self._late.statistics
+        space, late = self.inputs.label_space, self._late.statistics
         if space is None or len(views) > _FILTERED_CAMERA_COUNT_MAX:
             return LabelFilter()
         normal = np.zeros(len(space.mean))

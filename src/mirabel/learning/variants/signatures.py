@@ -23,6 +23,7 @@ SCENE_DISTANCE = 11.0  # as `DRIFT_DISTANCE`, for one scene or a view that hardl
 _VARIED_VARIANCE = 0.42  # of varied scenes, as a fraction of the variance of the gate's frames
 # Two signatures are of one drift within the first distance, or this fraction of its magnitude.
 _RADIUS_MIN, _RADIUS_FRACTION = 4.4, 0.17
+_COLOUR_STATISTIC_COUNT = 35
 _DISTANCE_RATIO_MAX = 0.7  # to the other signature, over that to the normal frames
 _RIDGE, _VARIANCE_MIN = 0.01, 1e-5
 _LINE_COUNT, _THUMBNAIL_SIDE, _LAYOUT_SIDE = 24, 8, 3
@@ -180,16 +181,28 @@ def compute_noise(positions: Array) -> float:
 
 def group_signatures(positions: Array, noises: Array) -> list[Array]:
     """Partition the rows by drift, the largest group first. Each group takes linear time."""
-    groups, remaining = [], np.arange(len(positions))
+    groups: list[tuple[Array, Array]] = []  # each has its center and its rows
+    remaining = np.arange(len(positions))
     while len(remaining):
         rows = positions[remaining]
         seed = np.linalg.norm(rows - np.median(rows, axis=0), axis=1).argmin()
         center = rows[seed]
+        # With fewer statistics, two drifts can be nearer to each other.
+        radius_min = _RADIUS_MIN * math.sqrt(len(center) / _COLOUR_STATISTIC_COUNT)
         for _ in range(3):
             squares = np.square(rows - center).sum(axis=1) - noises[remaining]
-            is_near = squares <= compute_radius(center) ** 2
+            is_near = squares <= max(radius_min, _RADIUS_FRACTION * measure_distance(center)) ** 2
             is_near[seed] = True
             center = rows[is_near].mean(axis=0)
-        groups.append(remaining[is_near])
+        groups.append((center, remaining[is_near]))
         remaining = remaining[~is_near]
-    return sorted(groups, key=len, reverse=True)
+    merged: list[tuple[Array, Array]] = []
+    for center, rows in sorted(groups, key=lambda group: -len(group[1])):
+        distances = [measure_distance(center, other) for other, _ in merged]
+        # A class mix can move a box or two that far from the others.
+        if len(rows) < 3 and min(distances, default=math.inf) <= compute_radius(center):
+            index = int(np.argmin(distances))
+            merged[index] = (merged[index][0], np.concatenate([merged[index][1], rows]))
+        else:
+            merged.append((center, rows))
+    return [rows for _, rows in merged]
