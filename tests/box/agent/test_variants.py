@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from mirabel.box.agent import model_planner
 from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.variants.signatures import create_reference, describe_frames, encode_signature
 from mirabel.learning.variants.trials import TrialResult, TrialScore
 from mirabel.wire.boxes import DriftStatus, VariantPointer
 from tests.support.waiting import wait_until_async
@@ -252,3 +253,29 @@ async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_othe
     fleet.add_version(fleet.pointers[-1].digest, variants=variants)
     await box.wait_for_version(4, variant=1)
     assert box.state.get_announcement().stable_cameras == expected
+
+
+async def test_camera_follows_its_inputs_after_a_boot_with_no_coordinator(box, fleet):
+    generator = np.random.default_rng(0)
+
+    def draw_frames(brightness, count):
+        return generator.normal(brightness, 20, (count, 6, 8)).astype(np.uint8)
+
+    def is_served_by(brightness, variant):
+        now_s = time.monotonic()
+        box.state.cameras.record_request("", (0,), now_s)
+        box.state.cameras.add_frame(0, draw_frames(brightness, 1).tobytes(), now_s)
+        return box.state.get_announcement().variant == variant
+
+    reference = create_reference(describe_frames(draw_frames(170, 500)).statistics)
+    signature = encode_signature(describe_frames(draw_frames(80, 50)).statistics.mean(axis=0))
+    first = fleet.commit_version({0: 0, 1: 0})
+    variants = (replace(first.variants[0], signature=signature),)
+    fleet.add_version(first.digest, variants=variants, input_reference=reference)
+    await box.wait_for_version(3)
+    await wait_until_async(lambda: is_served_by(80, 1))
+    fleet.set_mode("unavailable")
+    await box.boot(version_floor_file=box.config.version_floor_file)
+    await box.wait_for_version(3, variant=1)
+    await wait_until_async(lambda: is_served_by(170, 0))
+    await wait_until_async(lambda: is_served_by(80, 1))

@@ -60,7 +60,7 @@ class ModelInstaller:
             self._find_intact_file(files, newest_version),
             VariantSelector(context.model.task_count),
         )
-        self._restore_stable_cameras()
+        self._restore_selection()
         self._downloader = ModelDownloader(context, self._store, self.planner)
         self._unfinished: tuple[Fetch, ModelPointer] | None = None
         self._has_write_failed = False
@@ -131,10 +131,12 @@ class ModelInstaller:
         files.sort(key=lambda file: (file != selected, file.variant != variant, file.variant))
         return next(filter(self._store.is_intact, files), None)
 
-    def _restore_stable_cameras(self) -> None:
+    def _restore_selection(self) -> None:
         selected = self._selected
         if selected is None or selected.file != self.planner.installed:
             return
+        if selected.pointer:
+            self.planner.offer_pointer(selected.pointer)
         if selected.stable and self._store.is_intact(selected.stable):
             self.planner.restore_stable_cameras(selected.stable, selected.stable_task_indices)
 
@@ -298,7 +300,7 @@ class ModelInstaller:
         with contextlib.suppress(OSError):
             self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
         stable, tasks = self.planner.get_stable_cameras()
-        selection = Selection(1, file, stable, tasks)
+        selection = Selection(1, file, stable, tasks, self.planner.create_stored_pointer())
         if self._floor and file.version > self._get_announced_version():
             try:
                 await self._context.disk.run(self._raise_floor, self._floor, selection)

@@ -4,6 +4,8 @@ import copy
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from mirabel.box.storage.models import ModelFile
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
@@ -56,6 +58,16 @@ class ModelPlanner:
         if self.pointer is None or pointer.version >= self.pointer.version:
             self.pointer = pointer
             self.selector.inputs.accept_reference(pointer.input_reference)
+
+    def create_stored_pointer(self) -> ModelPointer | None:
+        """Return what a new planner needs to choose among the installed version's variants."""
+        pointer, installed, inputs = self.pointer, self.installed, self.selector.inputs
+        if not (
+            pointer and installed and pointer.version == installed.version and inputs.positions
+        ):
+            return None
+        reference = inputs.space.reference if inputs.space and inputs.has_gate_reference else b""
+        return replace(pointer, input_reference=reference)
 
     @property
     def is_on_canary(self) -> bool:

@@ -28,6 +28,7 @@ from mirabel.common.files import (
     write_atomically,
 )
 from mirabel.learning.model.model_files import decode_tensors, get_base_digest
+from mirabel.learning.exchange.variants import ModelPointer
 from mirabel.learning.variants.cameras import NAMED_CAMERAS
 
 logger = logging.getLogger(__name__)
@@ -51,6 +52,8 @@ class Selection(msgspec.Struct, frozen=True):
     file: ModelFile
     stable: ModelFile | None = None  # these two are as in `Announcement`, and absent before 0.4.0
     stable_task_indices: tuple[Annotated[int, msgspec.Meta(ge=0, lt=NAMED_CAMERAS.stop)], ...] = ()
+    # Of that version, if it has variants. Cameras need it to follow their inputs offline.
+    pointer: ModelPointer | None = None
 
 
 def get_model_path(data_dir: Path, file: ModelFile) -> Path:
