@@ -123,6 +123,20 @@ def test_camera_that_alternates_between_two_conditions_is_left_to_its_labels():
     assert box.run(10, [], NIGHT) == 1
 
 
+def test_absent_camera_does_not_keep_the_others_from_their_variant():
+    offers = (create_offer(1, brightness=NIGHT), create_offer(2, brightness=FOG))
+    box = create_unlabelled_box(*offers, cameras=(FRONT, REAR))
+    assert box.run(5, [], {FRONT: NIGHT, REAR: DAY}) == 1
+    box.cameras = (REAR,)
+    assert [box.run(10, [], FOG) for _ in range(2)] == [1, 2]
+
+
+def test_box_on_a_variant_of_0_4_0_sends_a_signature_for_it():
+    box = Box(create_offer(1))
+    assert box.run(60, [0.9, 0.1], NIGHT) == 1
+    assert box.selector.get_focus().signature
+
+
 def test_labels_revoke_a_variant_that_the_inputs_match():
     box = Box(replace(create_offer(1, brightness=NIGHT), error_rates=()), tasks=(0,) * 2)
     assert box.run(3, [0.4, 0.9], NIGHT) == 1

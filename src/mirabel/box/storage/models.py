@@ -27,8 +27,8 @@ from mirabel.common.files import (
     sync_directory,
     write_atomically,
 )
-from mirabel.learning.model.model_files import decode_tensors, get_base_digest
 from mirabel.learning.exchange.variants import ModelPointer
+from mirabel.learning.model.model_files import decode_tensors, get_base_digest
 from mirabel.learning.variants.cameras import NAMED_CAMERAS
 
 logger = logging.getLogger(__name__)

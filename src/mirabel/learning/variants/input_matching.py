@@ -160,9 +160,11 @@ class InputMatcher:
         camera.matched_onset_s = camera.onset_s
 
     def is_overruled(self, camera: Camera) -> bool:
+        """Return whether its model was chosen against the signatures."""
         if (view := camera.view) is None or (space := self.space) is None:
             return False
-        overrides = map(space.locate_statistics, camera.overrides.values())
+        keys = camera.overrides.keys() & {STABLE, *self.positions}
+        overrides = (space.locate_statistics(camera.overrides[key]) for key in keys)
         return any(_is_in_range(view, position) for position in overrides)
 
     def _track_drift(self, camera: Camera, view: View, is_drifted: bool) -> None:

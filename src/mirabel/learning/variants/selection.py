@@ -144,10 +144,8 @@ class VariantSelector:
     def get_focus(self) -> TrainingFocus:
         detectors, is_late = self.alarms.detectors, self._late_variant is not None
         needed = self._late.task_indices if is_late else self.task_indices
-        certain = needed if is_late and self._late_variant != self.variant else set[int]()
-        if self._late_variant == STABLE:
-            certain = needed
-        certain |= self.alarms.input_tasks
+        is_misplaced = is_late and (self.variant == STABLE or self.variant != self._late_variant)
+        certain = self.alarms.input_tasks.union(needed if is_misplaced else ())
         tasks, drifted = range(len(detectors)), needed.union(self._list_alarmed_tasks())
         has_clean_cameras = drifted and all(
             len(self._list_camera_tasks(x)) < 2 for x in self._cameras
@@ -292,6 +290,7 @@ class VariantSelector:
         confirmed = [
             key
             for key in users
+            if self._cameras[key].monitor.find_fault(now_s) is None
             if self._cameras[key].is_drifted
             or self._cameras[key].is_confirmed
             or self._list_camera_tasks(key).isdisjoint(self._assumed_label_counts)
@@ -304,7 +303,7 @@ class VariantSelector:
         cameras = [key for key, item in matches.items() if item == variant != STABLE]
         tasks = self._collect_tasks(cameras)
         if variant == self.variant:
-            self._clean_cameras = frozenset(matches.keys() - cameras)
+            self._clean_cameras = self._clean_cameras.union(matches).difference(cameras)
             tasks |= self.task_indices - self._collect_tasks(matches)
         if (variant, tasks) != (self.variant, self.task_indices):
             self._request_switch(Switch(variant, tasks, "inputs"), now_s)
@@ -419,7 +418,11 @@ class VariantSelector:
     def _assign_cameras(self, switch: Switch, labelled_tasks: Collection[int]) -> None:
         """Labels overrule the inputs of a task, unless one of its cameras explains them."""
         inputs, cameras = self.inputs, self._select_cameras(switch.task_indices)
-        clean = {key for key, x in cameras.items() if not inputs.match_camera(x, switch.variant)}
+        clean = {
+            key
+            for key, x in cameras.items()
+            if inputs.match_camera(x, switch.variant) != switch.variant
+        }
         for task in labelled_tasks if switch.reason in ("labels", "untested", "assigned") else ():
             own = self._select_cameras({task})
             if switch.reason == "assigned":  # a round has passed, in which the drift may have ended
