@@ -8,15 +8,15 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | Decision | Entries |
 | --- | --- |
 | A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
-| A user's PyTorch model is served in INT8 where that pays | [The runtime](model-runtime.md), [INT8](int8-by-default.md) |
+| A user's PyTorch model is served as it computes each row alone, in INT8 where that pays | [Certified graphs](certified-graphs.md), [the runtime](model-runtime.md), [INT8](int8-by-default.md) |
 | A drift gets its own variant, and an early commit | [Variants](variants.md), [checkpoints](variant-checkpoints.md), [early commits](early-commits.md) |
 | A label names its frame by a token that is never issued twice | [Label tokens](label-tokens.md), [stored frames](stored-frames.md) |
 | Only a counted update uses up a label | [Label use](label-use.md) |
 | No box sees a step of fewer than three boxes, unless the operator says so | [Small steps](small-steps.md) |
 | Large models train only scales, shifts and heads | [Scales](scales.md), [the codec](update-codec.md) |
 | One controller splits leftover compute between tasks | [The controller](controller.md) |
-| A round is one compare-and-swap, and a receipt follows an fsync on a majority | [The protocol](round-protocol.md), [receipts](receipts-after-fsync.md) |
-| No node trusts its own disk after a restart | [Replicas](safe-rejoin.md), [etcd's results](confirmed-results.md), [boxes](box-boot-rule.md) |
+| A round is one compare-and-swap, and a receipt follows the commit | [The protocol](round-protocol.md), [the close and the receipt](close-and-receipt.md) |
+| No node trusts its own disk after a restart | [The replicas' own copy](own-copy.md), [boxes](box-boot-rule.md) |
 | Stored data opens for ever, and only the previous release runs beside this one | [Compatibility](compatibility.md) |
 
 Every entry follows, by subject.
@@ -33,11 +33,13 @@ Every entry follows, by subject.
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
 - [JPEG and PNG requests](encoded-images.md)
+- [Telling an operator a box's capacity](box-capacity.md)
 - [Serving ResNet-18 on one core](resnet-serving.md)
 
 ## Models and data
 
 - [Serving a user's PyTorch model](model-runtime.md)
+- [A module is served as it computes each row alone](certified-graphs.md)
 - [What is served is the named weights](served-weights.md)
 - [INT8 by default, where it pays](int8-by-default.md)
 - [Version 1, and tasks that are not classifications](version-1-and-task-kinds.md)
@@ -78,6 +80,7 @@ Every entry follows, by subject.
 ## Rounds and storage
 
 - [The round protocol and recovery](round-protocol.md)
+- [The receipt follows the commit](close-and-receipt.md), which supersedes the next two
 - [Receipts after an fsync, or from memory](receipts-after-fsync.md)
 - [A register of receipts](receipt-register.md)
 - [The upload data path](upload-data-path.md)
@@ -92,6 +95,7 @@ Every entry follows, by subject.
 ## Replicas
 
 - [Choosing the coordinator leader](leader-election.md)
+- [The replicas keep the store, and etcd only orders it](own-copy.md), which supersedes the next two
 - [Restarting from an old, empty or damaged disk](safe-rejoin.md)
 - [Believing etcd only where a majority agrees](confirmed-results.md)
 - [Replicas that answer heartbeats and cannot work](coordinator-health.md)

@@ -91,6 +91,7 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
 - A capture copies the input of an inactive dropout, which PyTorch returns itself, and so lost a later write to it.
 - A module that caught the error of reading a tensor's value was captured, and run under `vmap`, by its `except` branch (5 of 5 forms).
   A guard now raises such an error again. `item()` and masks raise nothing in a capture until their result is tested, so it refuses them at the call.
+  A pass under `vmap` takes 1.08 to 1.33 times as long (four timm networks, 4 rows at 64 px, medians of 15 on busy cores).
 - Real rows showed a module's state only above a tolerance. For a module with no graph, certification now compares the calls of one pass after two
   histories, exactly. Comparing attributes instead would refuse caches, and maps that are stored for plotting.
 - `len(x)` must return an integer, which fixes the row count of a capture. Such a module trains under `vmap`.

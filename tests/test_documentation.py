@@ -42,3 +42,9 @@ def test_relative_links_of_the_manual_resolve():
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken.append(f"{page.name}: {path}#{anchor}")
     assert broken == []
+
+
+def test_known_issues_page_names_exactly_the_expected_failures():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    source = "".join(path.read_text() for path in TESTS_DIRECTORY.glob("known_issues/*.py"))
+    assert set(re.findall(r"`(test_\w+)`", page)) == set(re.findall(r"def (test_\w+)", source))
