@@ -12,6 +12,9 @@ cores, 0.4.0 answered 326 frames/s of 720p JPEG where the runtime alone reached 
 | Bisection | One noisy step misleads it. The search descends from an overload, so a noisy step costs 7% and three seconds |
 | A whole box, with a coordinator | It needs a fleet, and the trainer only takes what serving leaves. The cost of labels is left out, which the manual says |
 
+The first search repeated its ramp whenever a long step passed. A server whose answers fall in an overload then got the same
+rate 16 times, so the rate now rises by a growing factor instead.
+
 **`init` and `publish`** time the model on four rows and one thread, for at most about a second. The whole profile took 15 s
 in that run, much of it to import PyTorch and start a server, and would describe the wrong machine anyway. In `publish`
 the coordinator does it, because the operator's machine may lack the model's code. The figure is printed as an upper bound.

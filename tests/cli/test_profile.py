@@ -71,8 +71,20 @@ def test_search_ends_just_below_the_capacity(capacity_per_s, paused_step_index):
         return Step(rate_per_s, min(rate_per_s, limit), 0, 0, None, 0)
 
     steps = search_rates(offer_frames, 3)
-    assert 0.9 * capacity_per_s <= steps[-1].on_time_per_s <= capacity_per_s
+    found_per_s = max((step.offered_per_s for step in steps if step.has_passed), default=0)
+    assert 0.9 * capacity_per_s <= found_per_s <= capacity_per_s / 0.99
     assert len(steps) < 16
+
+
+def test_search_ends_if_an_overload_halves_the_answers():
+    rates = []
+
+    def offer_frames(rate_per_s, duration_s):
+        rates.append(rate_per_s)
+        assert len(rates) < 20
+        return Step(rate_per_s, rate_per_s if rate_per_s < 1000 else 500, 0, 0, None, 0)
+
+    assert max(step.on_time_per_s for step in search_rates(offer_frames, 3)) > 700
 
 
 def test_quick_figure_is_the_models_own_speed():

@@ -101,7 +101,7 @@ def _print_capacity(capacity: "Capacity") -> None:
     cores = "1 core" if capacity.core_count == 1 else f"{capacity.core_count} cores"
     print(
         f"Capacity on {cores}: {capacity.frames_per_s:,.0f} frames/s with 99% answered within "
-        f"{capacity.deadline_ms:g} ms, and {capacity.peak_frames_per_s:,.0f} in an overload."
+        f"{capacity.deadline_ms:g} ms; the peak was {capacity.peak_frames_per_s:,.0f}."
     )
     if capacity.is_lower_bound:
         print("The box may answer more: the process that sent the frames lacked CPU time.")

@@ -61,6 +61,10 @@ class Step(msgspec.Struct):
     def on_time_fraction(self) -> float:
         return self.on_time_per_s / self.offered_per_s
 
+    @property
+    def has_passed(self) -> bool:
+        return self.on_time_fraction >= ON_TIME_FRACTION_MIN
+
 
 class Capacity(msgspec.Struct):
     frames_per_s: float  # the highest offered rate at which 99% were answered in time
@@ -102,14 +106,13 @@ def measure_capacity(settings: ProfileSettings) -> Capacity:
         load.wait_for_answer()
         steps = search_rates(load.offer_frames, settings.step_s)
     lag_ms_max = settings.deadline_ms * _LAG_DEADLINE_FRACTION
-    last = steps[-1]
+    failed_steps = [step for step in steps if not step.has_passed]
     return Capacity(
-        frames_per_s=last.offered_per_s if last.on_time_fraction >= ON_TIME_FRACTION_MIN else 0.0,
-        peak_frames_per_s=max(step.on_time_per_s for step in steps),
+        frames_per_s=round(_find_passed_rate(steps), 1),
+        peak_frames_per_s=round(max(step.on_time_per_s for step in steps), 1),
         core_count=len(server_cores),
         deadline_ms=settings.deadline_ms,
-        is_lower_bound=not load_cores
-        or any(step.send_lag_ms_max > lag_ms_max for step in steps[-2:-1]),
+        is_lower_bound=not load_cores or failed_steps[-1].send_lag_ms_max > lag_ms_max,
         steps=steps,
     )
 
@@ -117,22 +120,26 @@ def measure_capacity(settings: ProfileSettings) -> Capacity:
 def search_rates(offer_frames: Callable[[float, float], Step], step_s: float) -> list[Step]:
     """Overload the server, and then lower the rate. One noisy step would mislead a bisection.
 
-    Return the steps of `step_s`. The last one passed, unless no rate did.
+    Return the steps of `step_s`.
     """
-    rate_per_s, steps = _RAMP_START_PER_S, list[Step]()
-    while not steps or steps[-1].on_time_fraction >= ON_TIME_FRACTION_MIN:
-        # A pause can end a ramp early, in which case the longer step passes.
-        while (step := offer_frames(rate_per_s, min(_RAMP_STEP_S, step_s))).on_time_fraction > 0.8:
-            rate_per_s *= _RAMP_FACTOR
-        served_per_s = max(step.on_time_per_s, rate_per_s / _RAMP_FACTOR)
-        steps.append(offer_frames(1.1 * served_per_s, step_s))
-        rate_per_s = _RAMP_FACTOR * served_per_s
-    while (step := steps[-1]).on_time_fraction < ON_TIME_FRACTION_MIN:
+    rate_per_s = _RAMP_START_PER_S
+    while (step := offer_frames(rate_per_s, min(_RAMP_STEP_S, step_s))).on_time_fraction > 0.8:
+        rate_per_s *= _RAMP_FACTOR
+    rate_per_s, factor = max(step.on_time_per_s, rate_per_s / _RAMP_FACTOR), 1.1
+    steps: list[Step] = []
+    while not steps or steps[-1].has_passed:  # more than once if a pause has ended the ramp
+        rate_per_s, factor = rate_per_s * factor, min(factor**2, _RAMP_FACTOR)
+        steps.append(offer_frames(rate_per_s, step_s))
+    while not (step := steps[-1]).has_passed:
         rate_per_s = _DESCENT_FACTOR * max(step.on_time_per_s, step.offered_per_s / 2)
-        if rate_per_s < _RATE_MIN_PER_S:
+        if rate_per_s < max(_find_passed_rate(steps), _RATE_MIN_PER_S):
             break
         steps.append(offer_frames(rate_per_s, step_s))
     return steps
+
+
+def _find_passed_rate(steps: list[Step]) -> float:
+    return max((step.offered_per_s for step in steps if step.has_passed), default=0.0)
 
 
 def _create_config(spec: ModelSpec, deadline_ms: float, directory: Path) -> BoxConfig:
