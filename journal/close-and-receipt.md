@@ -42,3 +42,8 @@ The figures in this table are a simulation's or a prototype's, in added points o
 
 With no uploads to recover, the simulation stopped catching two planted bugs of recovery, because blobs reach every replica within
 milliseconds. A third of its worlds, and those of the focused searches, now keep blobs on a bare majority while faults last.
+
+Two of 1,500 seeds then found a real omission: a closer whose cache lacked a box's new credential took its update for a revoked one, and
+the swap's guard checks only the updates that count. The closer now reads the credentials again before it excludes any.
+
+The first rule took any arriving byte for progress, so three boxes on links too slow ever to finish would have held each round for a period.

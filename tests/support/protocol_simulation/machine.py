@@ -130,8 +130,7 @@ class Machine:
         else:
             head = replica.view.get_head()
             # With no fault, a close must count whatever had been accepted when it began.
-            if not world.is_faulty:
-                world.checker.observe_close(head)
+            world.checker.observe_close(head)
             await replica.rounds.close_round(head, ROUND_PERIOD_S)
 
 

@@ -46,6 +46,7 @@ PLANTED_BUGS = {
         "await self.generations.refresh_cache()",
         "pass",
     ),
+    "close_excludes_new_credential": (Revocations, "confirm_exclusions", "if not", "if False and"),
     "swap_ignores_revocations": (HeadStore, "swap_head", ", **(guard or {})", ""),
     "revocation_leaves_no_marker": (
         BoxCommands,

@@ -47,7 +47,7 @@ class World:
         self._single_fault = single_fault
         self._slow_label = slow_label
         # Blobs then stay on a bare majority, so that a recovery's mistake loses one.
-        self.has_sparse_copies = bool(fault_kinds) or seed % 3 == 0
+        self.has_sparse_copies = "successive_empty_disks" in (fault_kinds or ()) or seed % 3 == 0
         self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
         self._fault_kinds = fault_kinds or self._fault_kinds
         self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])

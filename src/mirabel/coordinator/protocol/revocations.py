@@ -1,6 +1,7 @@
 """Keeps the update of a revoked credential out of every commit that follows the revocation."""
 
-from collections.abc import Iterable
+import contextlib
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -32,13 +33,25 @@ class Revocations:
         """By the cache. `read_guard` confirms it."""
         return entry.generation in (None, self.generations.get_box_generation(entry.box_id))
 
+    async def confirm_exclusions(self, entries: Iterable[UploadEntry]) -> None:
+        """Refresh the cache if it excludes any of `entries`: it may lack a new credential."""
+        if not all(map(self.is_valid, entries)):
+            with _convert_errors():
+                await self.generations.refresh_cache()
+
     async def read_guard(self, entries: Iterable[UploadEntry]) -> dict[str, Entry]:
         """Return a marker that is unchanged only while every one of `entries` is valid."""
-        try:
+        with _convert_errors():
             marker = await read_revocation_marker(self.metadata)
             await self.generations.refresh_cache()
-        except MetadataUnavailableError as error:
-            raise UnavailableError(f"the metadata store is unavailable: {error}") from None
         if not all(map(self.is_valid, entries)):
             raise UnavailableError("a box was revoked during the close")
         return marker
+
+
+@contextlib.contextmanager
+def _convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except MetadataUnavailableError as error:
+        raise UnavailableError(f"the metadata store is unavailable: {error}") from None

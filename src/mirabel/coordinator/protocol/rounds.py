@@ -90,6 +90,7 @@ class Rounds:
             rejected_versions=dict(self.rejected_versions),
         )
         holders = await self.sync.list_holders(head.round)
+        await self.revocations.confirm_exclusions(holders)
         receipts = await self.old_receipts.read_digests(head.round)
         for _ in range(SUM_ATTEMPT_COUNT_MAX):
             with contextlib.suppress(TimeoutError):
@@ -107,6 +108,7 @@ class Rounds:
     async def list_updates(self, round_number: int) -> dict[str, str | None]:
         """Return the digests that a command's skip of the round rejects, by box."""
         holders = await self.sync.list_holders(round_number)
+        await self.revocations.confirm_exclusions(holders)
         receipts = await self.old_receipts.read_digests(round_number)
         digests = {item.box_id: item.digest for item in holders if self._may_count(item, receipts)}
         return {box_id: digests.get(box_id) for box_id in sorted({*digests, *receipts})}
