@@ -44,6 +44,7 @@ _REASONS = {
 }
 # By the note of a counted update, or the reason of a rejected one; see docs/variants.md.
 _REMARKS = {
+    "overruled_by_labels": " It had few labels or none, and gave way to boxes with many.",
     "isolated": (
         " Its variant is private, since fewer than three boxes shared the drift when it was "
         "created. Wrong labels or a faulty camera are one cause; a rare or ending drift is another."
