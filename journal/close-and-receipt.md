@@ -30,6 +30,26 @@ The figures in this table are a simulation's or a prototype's, in added points o
 | Revocations | A linearizable read for each upload, as before; or a comparison in the swap | The swap. It also withdraws an update that arrived before the revocation. Only `revoke` writes the compared key, so enrolling a fleet cannot starve a close |
 | A command | A fence with timeouts of 25 s and 10 minutes, or a competing swap | The swap. A close that wins commits one more version, which the rollback then replaces |
 
+## The flood
+
+`python -m benchmarks.rounds.leader_crash --cases 2 --tls`: 1,000 emulated boxes with the real client send 2 MB each in the last 5 s. Three
+replicas share 6 cores of an EPYC guest, and the boxes have 2. Every run of both versions counted all 1,000 once. Seconds from the round's end to the commit:
+
+| Leader | Fault before the end | 0.4.0 | Now | Replicas' CPU s, 0.4.0 and now |
+| --- | --- | --- | --- | --- |
+| Killed | 4.8 s | 4.8 | 2.2 | 45, 43 |
+| Killed | 1.2 s | not run | **5.04** | 60 now |
+| Killed | 0.7 s | 6.3 | 4.5, 4.8 when instrumented, and **5.6** under `perf` | 50, 56 to 62 |
+| Stopped | 4.7 s | 6.3 | 4.1 | 47, 40 |
+| Stopped | 4.2 s | 6.2 | 4.1 | 46, 44 |
+| Stopped | 2.7 s | not run | 4.1 | 52 now |
+
+The rows for 0.7 s and 4.2 s precede the fetch delay of 2 s. The hypervisor withheld 0.03% of the machine's time around the others, and was not measured for those two.
+
+The commit now follows the last upload by 0.2 to 0.4 s, against 2.2 to 4.3 s. The uploads themselves are slower while all three replicas live
+(9.2 s against 7.1 s), because the third copy costs CPU time and the six cores are saturated. A late kill therefore misses 5 s by a little.
+Sending each update only to the closer and its successor would need 2.3 copies, not 3. That is untried.
+
 ## Wrong guesses in the closing rule
 
 - **One threshold for "nearly all".** At 99%, 2% of slow links hold every round until half of them finish. At 95%, the tail of a flood is
@@ -41,7 +61,8 @@ The figures in this table are a simulation's or a prototype's, in added points o
 ## Testing
 
 With no uploads to recover, the simulation stopped catching two planted bugs of recovery, because blobs reach every replica within
-milliseconds. A third of its worlds, and those of the focused searches, now keep blobs on a bare majority while faults last.
+milliseconds. A third of its worlds, and those with successive disk losses, now keep blobs on a bare majority while faults last.
+`recovery_trusts_recovering_peers` still escaped a search of six minutes, so a fixed schedule in `test_recovery.py` covers it.
 
 Two of 1,500 seeds then found a real omission: a closer whose cache lacked a box's new credential took its update for a revoked one, and
 the swap's guard checks only the updates that count. The closer now reads the credentials again before it excludes any.

@@ -43,6 +43,12 @@ async def test_recovery_does_not_skip_a_blob_whose_holder_is_wiped_after_it_answ
         await recover_from(Reply(incarnations={}, blobs=(KEY,)))
 
 
+async def test_recovery_does_not_count_a_recovering_peer_while_another_is_silent():
+    await recover_from(Reply(incarnations={}))
+    with pytest.raises(UnavailableError, match="needs an answer from e"):
+        await recover_from(Reply(incarnations={}, ready=False))
+
+
 async def test_recovery_skips_a_blob_only_once_the_same_boot_failed_to_read_it_before():
     replies = {"c": Reply(incarnations={})}
     replicas = ReplicaSet("a", "abc", None, WipedPeers(replies))
