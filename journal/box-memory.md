@@ -66,3 +66,39 @@ launcher's heap. Every small run above had none for this package.
 About 24 MB are still copied interpreter pages, 9 of them in the agent, which runs asyncio and
 aiohttp. Three copies of the weights are 6 MB: the server's, and the trainer's iterate and its mean.
 The rest is examples, requests that wait for labels, and BLAS buffers.
+
+## A ResNet-18 box
+
+**Problem.** A study measured a peak of 1,150 MB, and the target was 700. **It is still missed: 1,080 MB.**
+
+**Method.** `benchmarks/box/peak_memory.py`: one `mirabel box` on two cores, ResNet-18 at 96 px in INT8, 250 frames/s for 50 s,
+labels for a fifth, rounds of 15 s. It counts the libraries' 138 MB in full, as a bus would, and gave 1,431 and 1,434 MB
+before these changes. Each row is one run on shared cores, on top of the previous ones. Peaks of one build differ by about 50 MB.
+
+| Change | Peak | Server | Trainer |
+| --- | --- | --- | --- |
+| None | 1,434 | 737 | 403 |
+| One malloc arena, set before the thread that imports the model. Its arena outlived it, so the server's frames could not reuse what the loader had freed | 1,256 | 542 | 406 |
+| A module's weights are copy-on-write views of the sealed file; the trainer stores a frame once for all its labels (not measured apart) | 1,109 | 486 | 315 |
+| A session that only checks a graph reads its weights as inputs, and has no arena; the heap is trimmed once after the backbone's checks | 1,031 | 384 | 306 |
+| No SymPy in the trainer (35 MB, measured alone), but also learning from unlabelled frames, in batches of 32 | 1,079, 1,081 | 447, 404 | 319, 329 |
+
+Copy-on-write also shortens a training step from 215 to 187 ms, and a swap's preparation from 184 to 168 ms. One import
+of SymPy at the top of the exporter briefly cost 105 MB, so a test now watches for it.
+
+**The first guess was wrong:** serving without PyTorch would gain little. The supervisor imports it once, 127 MB that the
+children share, and the trainer needs it anyway. The server's excess was copies of the weights.
+
+| What remains at the peak | MB |
+| --- | --- |
+| Frames that wait for labels. With `label_store_bytes_max` at 64 MiB, the box peaked at 967 | up to 268 |
+| The interpreter and PyTorch, imported once | 180 |
+| Library code | 138 |
+| The base weights, shared | 45 |
+| The trainer's passes, kernels, store and freed heap | about 260 |
+| The server's sessions and freed heap | about 80 |
+| The agent, which reads the base file for each version and for a late trainer's update | 40 to 130 |
+
+The first four are 630 MB, so 700 needs a smaller store of frames, or one on disk, as well as a smaller trainer. Returning
+the trainer's large blocks at once saved up to 90 MB, but made a step take 241 ms for 187, so it is not done. Without NumPy's
+huge pages nothing changed. A boot peaks at 735-760 MB, since each child holds four copies of the weights while it checks the backbone.

@@ -17,7 +17,6 @@ import numpy as np
 import onnx
 import torch
 from torch.export.graph_signature import InputKind, OutputKind
-from torch.fx.experimental.symbolic_shapes import free_unbacked_symbols
 
 from mirabel.learning.runtime.allowlist.registry import EXACT_OVERLOADS, TRANSLATIONS, Call, require
 from mirabel.learning.runtime.onnx_builder import (
@@ -127,6 +126,9 @@ class _CaptureGuard(ErrorGuard):
             raise UnsupportedModuleError("it uses `.data`, which torch.export does not follow")
         if function in _DROPOUTS and not (keywords["training"] and keywords["p"]):
             return arguments[0]  # as PyTorch does; a capture would copy it, and lose a later write
+        # It imports SymPy, 35 MB in each process of a box, which only an export needs.
+        from torch.fx.experimental.symbolic_shapes import free_unbacked_symbols
+
         result = function(*arguments, **keywords)
         # A later test of such a value or size raises outside this guard.
         for value in flatten_values([result]):

@@ -1,11 +1,25 @@
-"""Copies of the weights in a box's model file."""
+"""The memory that a box needs for a model."""
+
+import subprocess
+import sys
 
 import numpy as np
 import pytest
+import torch
 
+import mirabel
 from mirabel.box.serving.sealed_files import map_sealed_copy
+from mirabel.learning.fitting.certification import certify_model
+from mirabel.learning.model.model import load_model
 from mirabel.learning.model.model_files import decode_tensors, encode_tensors
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.model.weight_copies import copy_weights
+
+SPEC = ModelSpec((TaskSpec("doors", 2),), f"{__name__}:create_backbone", input_shape=(8,))
+
+
+def create_backbone(spec):
+    return mirabel.TorchBackbone(lambda: torch.nn.Linear(8, 4), spec)
 
 
 @pytest.fixture
@@ -39,3 +53,21 @@ def test_copies_of_a_mapped_file_take_no_memory(weights):
     copies = [copy_weights(weights, ["second"])["second"] for _ in range(8)]
     assert len({float(copy.sum()) for copy in copies}) == 1
     assert read_anonymous_bytes() - before < weights["second"].nbytes
+
+
+def test_a_box_serves_and_trains_a_certified_module_without_sympy(tmp_path):
+    """Importing it takes 35 MB in each process. Only certification needs it."""
+    model = load_model(SPEC)
+    weights, _ = certify_model(model, model.initialize_weights(0))
+    (tmp_path / "model").write_bytes(model.serialize(weights))
+    script = f"""
+import pathlib, sys
+from {__name__} import SPEC, load_model, np
+model = load_model(SPEC)
+weights = model.deserialize(pathlib.Path(sys.argv[1]).read_bytes())
+assert model.prepare(weights, 1).runtime == "onnxruntime"
+features, backward = model.backbone.run_forward(weights, np.ones((2, 8), np.uint8), False)
+assert backward(np.ones_like(features))
+assert "sympy" not in sys.modules
+"""
+    subprocess.run([sys.executable, "-c", script, tmp_path / "model"], check=True)
