@@ -111,7 +111,7 @@ The kernel took 34% of a shard's time, about 12 µs, which is the floor for any 
 | Pin the shard to a core | 26 to 26 | no |
 | Edge-triggered epoll, with a larger first read | 26 to 25 | no: it must then handle a FIN that arrives with the reply |
 
-A shard now gets 9,000 requests/s, which is the same share of a core as 5,000 were, and needs fewer wake-ups.
+A shard first got 9,000 requests/s, which here is the same share of a core as 5,000 were.
 Together, on eight quiet cores, in three runs (the hypervisor's share was not recorded):
 
 | Shards and tick | 0.4.0's generator | Now |
@@ -119,8 +119,11 @@ Together, on eight quiet cores, in three runs (the hypervisor's share was not re
 | As for 12,500 requests/s on eight cores: 1.5 ms | 44, 45, 41 | 35, 37, 33 |
 | As for 200,000 on 32 cores: 6,300/s and 5 ms before, 8,700/s and 3.6 ms now | 35, 35, 34 | **29, 29, 28** |
 
-That misses the target by 4 µs, and predicts 5.8 cores at 200,000 requests/s; no run had 1,000 boxes. The largest send lag was 7 ms in both.
+That misses the target by 4 µs. The largest send lag was 7 ms in both.
 Of 25 µs in a faster run, sending took 14, reading 6.5, scoring and the history 3, and sleeping 1.3.
+
+**Small fleets understate the cost.** One `surge_and_flood` with 1,000 boxes took 41-45 µs, against 55 for 0.4.0, and its shards
+lagged by up to 1.5 s, for a cause that was not known. At that cost 9,000 requests/s are 39% of a core, so a shard now gets 6,000.
 
 I guessed that each system call evicts the interpreter from the caches, so that separate loops would be faster. They were
 not: the time follows the number of bytecodes and objects. The earlier bound of "under a tenth" for a faster recorder was

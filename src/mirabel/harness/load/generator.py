@@ -15,7 +15,7 @@ from mirabel.harness.load.shard import Shard, Workload, compute_timeout_s, estim
 from mirabel.harness.workers import Workers
 
 # About a quarter of what one core sends, so that a shard keeps up while the host slows its vCPU.
-_SHARD_RATE_PER_S = 9_000
+_SHARD_RATE_PER_S = 6_000
 # Among many boxes a wake-up finds cold caches, and costs as much as two requests. A longer tick
 # saves that time but adds to the send lag, so it grows with the shards per core. See
 # journal/load-generator.md.
