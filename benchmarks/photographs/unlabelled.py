@@ -112,8 +112,8 @@ def train_box(learner, data, label_count):
     return learner.build_update()
 
 
-def run_rounds(case, test_data):
-    """Yield the error after each round, of the model that the first box serves."""
+def run_rounds(case):
+    """Yield the newest variant after each round, or the stable model, and its update count."""
     closer = RoundCloser(MODEL, POLICY, None, 1)
     base = BaseVersion(1, closer.create_table(WEIGHTS), {STABLE: WEIGHTS})
     learners = [VariantLearner(MODEL, POLICY, ComputeCosts(), i) for i in range(BOX_COUNT)]
@@ -139,7 +139,7 @@ def run_rounds(case, test_data):
         result = closer.finish_round(base, plan, totals)
         weights = {key: MODEL.deserialize(item.model_bytes) for key, item in result.models.items()}
         base = BaseVersion(version + 1, result.table, {**base.weights, **weights})
-        yield measure_error(MODEL, base.weights[max(base.weights)], test_data), len(result.counted)
+        yield base.weights[max(base.weights)], len(result.counted)
 
 
 def train_reference(case):
@@ -157,7 +157,12 @@ def run_case(case):
     test_data = draw_fleet_frames(case, Part.UNLABELLED_REQUESTS, TEST_FRAME_COUNT)
     figures = {"case": case, "frozen": measure_error(MODEL, WEIGHTS, test_data)}
     if ARGUMENTS.mode == "rounds":
-        figures["rounds"], figures["counted"] = zip(*run_rounds(case, test_data), strict=True)
+        models, figures["counted"] = zip(*run_rounds(case), strict=True)
+        figures["rounds"] = [measure_error(MODEL, weights, test_data) for weights in models]
+        drift, _, condition = case.partition(":")
+        if condition in CROWDS:  # the variant also serves buses that have no crowd
+            data = draw_fleet_frames(drift, Part.UNLABELLED_REQUESTS, TEST_FRAME_COUNT)
+            figures["no_crowd"] = [measure_error(MODEL, x, data) for x in (WEIGHTS, models[-1])]
     elif ARGUMENTS.mode == "reference":
         model = MODEL.replace_anchoring(None)
         figures["reference"] = measure_error(model, train_reference(case), test_data)

@@ -1,0 +1,88 @@
+# Learning a drift without labels
+
+## The problem
+
+Our results assumed 12 labels a second on a surging bus. With none, no round had an update, and a drift left half of the answers wrong.
+
+A model's prototype had compared the usual methods on a version 1 without augmentation. These are its errors, as the mean of snow, infrared and interference:
+
+| Frozen | Statistics | Entropy | Self-training | ActMAD | Covariances | Conditional covariances | Restyling |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 61.2 | 39.4 | 42.8 | 37.6 | 36.4 | 37.7 | 40.2 | 30.3 |
+
+Restyling trained on the gate's frames, through a filter fitted to the boxes' moments. On eight drifts written blind it lost to conditional
+alignment, 33.9 against 33.0, and once lost 7.5 points, so it was not built. Plain statistics took a crowd from 11.5% wrong to 71.7%.
+Conditional alignment resisted crowds, but lost 7 points on infrared with an augmented version 1, and no score on the box predicted that.
+
+## Options
+
+We tuned on 14 drifts, with ResNet-18 after one [augmented](augmentation.md) epoch, in bfloat16. Each figure is one run, and is the change in points
+from that frozen model. With 300 to 900 test frames and two to four boxes, about one point is noise.
+
+First, with the gate's class mix as the target. The mean is over the 14 drifts. The crowd is a night in which nine frames in ten have the same labels.
+
+| Layers | Moments | Share corrected | Mean | Infrared | Crowd |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Per channel | All | -2.4 | +5.4 | +19 |
+| 10 | Per channel | All | -6.3 | +4.1 | +45 |
+| 15 | Per channel | All | -6.5 | +3.8 | +60 |
+| 20 | Per channel | All | -5.9 | +4.6 | +64 |
+| 15 | Per channel | Half | -7.4 | +1.5 | +53 |
+| 10 | Covariances | All | -8.5 | +3.4 | +49 |
+| 15 | Covariances in the first 10 | Half | -8.9 | +3.4 | +55 |
+
+Covariances gain 1.5 points more, but need 100,000 new parameters that 0.4.0 boxes could not read, and 20 times as many targets. Moments per channel
+fit the running statistics that a model of scales already has, so the update, the delta, the fold and INT8 are unchanged, and labels continue from them.
+
+Then, with 15 layers and the class mix that the model answers as the target:
+
+| Change | Infrared | Crowd, no drift | Crowd at night | Night | Moiré |
+| --- | --- | --- | --- | --- | --- |
+| Half corrected | +2.7 | +11.0 | +15.6 | -2.9 | -31.4 |
+| And a quarter of the gate's mix subtracted from the answers | +3.6 | +4.1 | +7.4 | -2.2 | -30.7 |
+| **And only a quarter corrected** | +1.0 | +2.3 | +2.4 | -3.2 | -30.1 |
+| In place of that: 70%, beyond a dead zone of 0.15 deviations | +3.0 | +1.4 | +1.9 | -1.4 | -30.5 |
+| In place of that: never raise a deviation | +17.6 | +0.9 | +21.0 | +44.4 | -29.0 |
+| In place of that: leave the first layer | +4.1 | +3.3 | +11.4 | +1.6 | -30.8 |
+
+We expected a smaller share to trade gain for safety. It cost no gain: each layer corrects what the ones before it left, so a large shift is gone after
+a few layers, while a difference that belongs to one layer, such as a class or a dead colour channel, is mostly left alone.
+
+**The check on the box.** In 26 cases, the two that still lost over a point were crowds, and were the only two whose mean confidence fell, by 0.02.
+Every case that gained 3 points or more raised it by at least 0.02. The prototype had found confidence unreliable, but among candidates that corrected
+everything. It remains a weak test: infrared and rain raise the confidence and gain nothing. The distance of the last, unaligned layers from their
+targets fell in every case, the harmful ones too, so it was not used.
+
+## What did not help
+
+| Tried, on ten cases | Result |
+| --- | --- |
+| Mean probabilities in place of answers | 0.3 worse |
+| Trusting the answers' mix less at a low confidence | 1 to 3 better on two severe drifts, and 5 to 8 worse in two crowds |
+| Five passes in place of three | 0.2 worse |
+| Then 48 steps of entropy minimisation, with the mix held | 10 to 32 worse than frozen on six drifts of seven. With a fifth of the rate, up to 10 worse |
+| Then 40 steps of self-training on shifted frames | 0.2 better on six drifts, for ten times the compute. It gained 3 to 6 in crowds, by learning the crowd |
+
+**The price of resisting crowds** is that a drift which collapses the answers to one class looks like one. With half corrected, low sun gained 10 points, and 17 with the gate's mix.
+
+## A few labels
+
+Batch statistics from a few labelled frames would undo the alignment, so under 64 frames a step keeps the statistics. With a tenth of the usual rate, one label on
+each of four boxes took night from 27.5% back to 32.4%. With that rate also in proportion to the batch's frames:
+
+| Labelled frames in all | 0 | 8 | 40 | 200 | 200, at three times the rate |
+| --- | --- | --- | --- | --- | --- |
+| Night | 27.5 | 28.5 | 28.7 | 27.3 | 28.9 |
+| Moiré | 32.1 | 31.4 | 30.8 | 27.8 | 28.3 |
+| JPEG at quality 6 to 11, from 45.2 | | 43.3 | 38.4 | 36.8 | 37.4 |
+
+The limit of 64 frames was not tuned.
+
+Two faults appeared only in a mixed round. Averaging aligned statistics with three boxes' trained ones left a test model 47% wrong, so the
+aligned updates now have no weight there. And three aligned boxes would have made one box's labelled step public, although it alone changed the heads.
+
+## On real boxes
+
+In the first run, two of six boxes had a variant after 8 s, and the others after 60 s. Four had sent an empty checkpoint while their first batch was running.
+The agent also planned each upload for 2 MB, the size of a whole model's, and so stopped the trainer a third of the way through each short round.
+The first alignment now continues past the stop. A pass of 32 frames takes about 0.25 s of a busy Xeon core.
