@@ -63,7 +63,11 @@ targets fell in every case, the harmful ones too, so it was not used.
 | Then 48 steps of entropy minimisation, with the mix held | 10 to 32 worse than frozen on six drifts of seven. With a fifth of the rate, up to 10 worse |
 | Then 40 steps of self-training on shifted frames | 0.2 better on six drifts, for ten times the compute. It gained 3 to 6 in crowds, by learning the crowd |
 
-**The price of resisting crowds** is that a drift which collapses the answers to one class looks like one. With half corrected, low sun gained 10 points, and 17 with the gate's mix.
+## A collapse looks like a crowd
+
+A drift that makes all answers alike confirms itself: the targets become that class's moments. A network of two layers went from 65% wrong in fog to 63% on real boxes.
+So one more pass aligns to the gate's mix, and the last pass follows whichever of the two was more confident. That network then reached 16%. On ResNet-18, three drifts
+and two crowds that had been measured before changed by at most 0.3 point, so the pass is insurance there, at a third more compute. The tables above and below are from before it.
 
 ## A few labels
 

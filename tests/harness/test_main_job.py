@@ -38,7 +38,7 @@ def create_backbone(spec):
     return mirabel.TorchBackbone(SmallNetwork, spec)
 
 
-def run_main_job(tmp_path, **data_options):
+def run_main_job(tmp_path, drift="night", label_fraction=0.5, **data_options):
     photographs = write_photographs(tmp_path / "photographs.npz")
     frames, weights = tmp_path / "frames.npz", tmp_path / "v1.safetensors"
     invoke_command("compose-frames", photographs, frames, "--mosaic-size", 24, "--count", 2000)
@@ -51,13 +51,13 @@ def run_main_job(tmp_path, **data_options):
     keys = {"boxes": [0, 0.75], "task": "_all"}
     scenario = create_scenario(
         create_event("surge", ONSET_S, DURATION_S, rate_per_s=60, **keys),
-        create_event("drift", ONSET_S, DURATION_S, name="night", **keys),
+        create_event("drift", ONSET_S, DURATION_S, name=drift, **keys),
         duration_s=DURATION_S,
         box_count=4,
         coordinator_count=1,
         round_period_s=60,  # so only an early commit can help
         traffic={"task_mix": {"_all": 1}, "jpeg_size": [64, 36], "shot_length": 2}
-        | {"label_fraction": 0.5, "label_delay_s": 0.5},
+        | {"label_fraction": label_fraction, "label_delay_s": 0.5},
         data={"source": str(photographs), "mosaic_size": 24} | data_options,
     )
     (scenario_file := tmp_path / "scenario.toml").write_bytes(encode_toml(scenario))
@@ -88,3 +88,13 @@ def test_main_job_in_the_default_precision_halves_the_error_of_each_task(tmp_pat
         first, *_, last = drift.errors["drifted"]
         assert last.error_rate < first.error_rate / 2
         assert max(version.error_rate for version in drift.errors["quiet"]) < 0.15
+
+
+def test_boxes_without_any_label_halve_their_error(tmp_path):
+    drifts = run_main_job(tmp_path, "fog", label_fraction=0).drifts
+    first, last = (
+        np.mean([drift.errors["drifted"][index].error_rate for drift in drifts])
+        for index in (0, -1)
+    )
+    assert last < first / 2
+    assert max(item.error_rate for drift in drifts for item in drift.errors["quiet"]) < 0.15

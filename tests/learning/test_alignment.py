@@ -66,11 +66,12 @@ class Fleet:
 
 
 def test_three_boxes_without_labels_found_a_public_variant():
+    """The fog makes the stable model's answers all alike, as a crowd would."""
     fleet = Fleet(3)
     result = fleet.run_round()
     assert result.models.keys() == {1} and len(result.counted) == 3
     assert result.table.variants[0].private_box_ids is None
-    assert fleet.measure_error(1) < 0.03 < 0.08 < fleet.measure_error(STABLE)
+    assert fleet.measure_error(1) < 0.03 < 0.5 < fleet.measure_error(STABLE)
 
 
 def test_two_boxes_without_labels_get_a_private_variant():

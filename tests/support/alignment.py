@@ -47,7 +47,7 @@ def create_frames(row_count, seed, has_fog=False, is_crowd=False):
     values = values + generator.normal(0, 10, (row_count, SIDE, SIDE, 3))
     values[..., 0] += 12 * tints[:, None, None]
     if has_fog:
-        values = 0.6 * values + 68
+        values = 0.45 * values + [95, 85, 85]
     return LabelledData(values.clip(0, 255).round().astype(np.uint8), (textures, tints))
 
 

@@ -1,7 +1,9 @@
 """Learning a drift without labels: move each channel's statistics toward those without a drift.
 
-A batch takes three forward passes. The first gives the stable model's answers. Each of the others
-corrects the layers in order, toward the moments of the class mix that the pass before it answered.
+A batch takes four forward passes. The first gives the stable model's answers. The others correct
+the layers in order, toward the moments of a class mix. Answers that are all alike may be a crowd or
+the drift's doing, so the second pass takes their mix and the third the gate's. The last takes the
+mix that the more confident of those two answered.
 Every batch starts from the stable model, so errors cannot accumulate. See journal/alignment.md.
 """
 
@@ -21,7 +23,7 @@ from mirabel.learning.training.scale_gradients import create_scaled_network
 
 BATCH_SIZE = 32
 _STATISTIC_NAMES = (scales.RUNNING_MEAN, scales.RUNNING_LOG_DEVIATION)
-_PASS_COUNT = 3
+_PASS_COUNT = 4
 _ROUND_BATCH_COUNT_MAX = 6
 _DECIDING_BATCH_COUNT = 4
 _WINDOW_BATCH_COUNT = 12  # an estimate is the mean of this many, so it follows a slow change
@@ -125,7 +127,9 @@ class Aligner:
         targets = np.zeros((2, 0), np.float32)
         if self._answers:
             tasks, gate_labels = self._model.spec.tasks, stable[scales.ANCHOR_LABELS]
-            mix = estimate_mix(tasks, self._answers[-1].labels, gate_labels)
+            best = max(self._answers[1:] or self._answers, key=lambda item: item.confidences.mean())
+            labels = gate_labels if len(self._answers) == 2 else best.labels
+            mix = estimate_mix(tasks, labels, gate_labels)
             targets = predict_moments(stable[CLASS_MOMENTS], mix)
 
         def align_layer(part: slice, moments: FloatArray) -> tuple[FloatArray, FloatArray]:
