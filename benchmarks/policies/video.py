@@ -133,6 +133,7 @@ def close_round(closer: RoundCloser, base: BaseVersion, payloads: dict[str, byte
     }
     result = closer.finish_round(base, plan, totals)
     weights = {key: MODEL.deserialize(item.model_bytes) for key, item in result.models.items()}
+    weights |= {key: base.weights[source] for key, source in result.copies.items()}
     return BaseVersion(base.version + bool(weights), result.table, {**base.weights, **weights})
 
 

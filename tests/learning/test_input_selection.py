@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.camera_monitor import CameraMonitor
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
-from mirabel.learning.variants.signatures import describe_frames
+from mirabel.learning.variants.signatures import describe_frames, encode_signature
 from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
 
 FRONT, REAR = NAMED_CAMERAS[:2]
@@ -135,6 +135,21 @@ def test_box_on_a_variant_of_0_4_0_sends_a_signature_for_it():
     box = Box(create_offer(1))
     assert box.run(60, [0.9, 0.1], NIGHT) == 1
     assert box.selector.get_focus().signature
+
+
+def test_drift_below_the_alarm_of_a_fixed_view_does_not_become_its_history():
+    box = create_unlabelled_box()
+    box.run(30, [])
+    scene = draw_frames(box.generator, DAY - 35, 1)
+    signature = encode_signature(describe_frames(scene).statistics[0])
+    for box.now_s in range(31, 400):
+        if box.now_s == 399:
+            assert not box.selector.get_focus().is_alarmed
+            box.start_version(0, variants=(replace(create_offer(1), signature=signature),))
+        frames = scene + box.generator.normal(0, 2, (1, 16, 16))
+        box.selector.observe_frames(0, np.array([box.now_s]), frames)
+        box.selector.review_choice(box.now_s)
+    assert box.selector.requested_variant == 1
 
 
 def test_labels_revoke_a_variant_that_the_inputs_match():

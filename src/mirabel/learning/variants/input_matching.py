@@ -93,10 +93,8 @@ class InputMatcher:
             if camera.monitor.is_mixed:  # only labels can choose its model
                 camera.view, camera.was_mixed = None, True
                 camera.is_unmatched = camera.is_confirmed = False
-            elif view and not camera.is_drifted and _measure_drift(view, view.position) < 1:
-                camera.history_count = min(camera.history_count + 1, _HISTORY_VIEW_COUNT_MAX)
-                old = view.statistics if camera.history is None else camera.history
-                camera.history = old + (view.statistics - old) / camera.history_count
+            elif view and not camera.is_drifted:
+                _extend_history(camera, view, self.space)
 
     def match_camera(self, camera: Camera, current: int) -> int:
         """Return the model for `camera`, which `current` answers now, and update its flags."""
@@ -192,6 +190,15 @@ def select_one_drift(cameras: Iterable[Camera]) -> list[Camera]:
     """Return the camera that drifted first, and those that see the same."""
     views = sorted(((item, item.view) for item in cameras if item.view), key=lambda x: x[0].onset_s)
     return [item for item, view in views if _is_in_range(view, views[0][1].position)]
+
+
+def _extend_history(camera: Camera, view: View, space: SignatureSpace) -> None:
+    """A change that is too small for an alarm may still have a variant, so it is left out too."""
+    old = view.statistics if camera.history is None else camera.history
+    change = _measure_drift(view, view.position - space.locate_statistics(old))
+    if _measure_drift(view, view.position) < 1 and change < _HOLDING_FRACTION:
+        camera.history_count = min(camera.history_count + 1, _HISTORY_VIEW_COUNT_MAX)
+        camera.history = old + (view.statistics - old) / camera.history_count
 
 
 def _measure_drift(view: View, offset: Array) -> float:

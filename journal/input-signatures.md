@@ -1,0 +1,83 @@
+# Inputs raise the alarm and choose the variant
+
+## The problem
+
+Every decision needed labels on the box that made it. In a pilot on four boxes, night took accuracy from 81% to 21-26% with no
+alarm. After 67 labels on each of three boxes, those recovered to about 59%, and the fourth stayed at 24%. One label on each box
+made no commit. Frozen, black, corrupt and silent cameras all showed as `serving`. A box recognised only conditions in which it had
+used a model itself, and forgot them at a reboot.
+
+## What describes a frame
+
+A model's study compared four inputs for an alarm, on eleven synthetic drifts and six cameras:
+
+| Input | Drifts found | Delay, scenes |
+| --- | --- | --- |
+| **27 pixel statistics** | 10 | 3-16 |
+| The 512 served features | 9; and 33 of 40 crowds alarmed at the lower limit | 5-14 |
+| The 40 values that 0.4.0 sampled | 4 | 6-16 |
+| Confidence | 3; never night | 12-48 |
+
+We kept the pixel statistics, which need no model, and measured these choices. Distances are medians of 16 scenes.
+
+| Choice | Result |
+| --- | --- |
+| Deviations alone after a fixed cosine transform, which would fit in every directive | Snow 4.4, against 3.5 for the worst crowd. Grey night 2.6, against 3.7. Rejected |
+| The full covariance | 5.7 against 3.0, and 6.5 against 2.7. It takes 5 kB, so a box gets it once, by its checksum |
+| A 3x3 layout as well | Photographs are unchanged. Grey night rises to 13.5, and the nearest two grey drifts from 2.4 apart to 4.6 |
+| One limit for all windows | Views of real video lie up to 9 from a gate that holds them, since 16 frames of a clip are nearly one scene |
+| **A limit that rises from 4.4 to 11 as consecutive scenes become alike** | No view passed 0.7 of it |
+
+The price is on fixed views. Of 25, rain, fog and snow alarmed at most one. A tighter limit around a camera's own history might
+find them, but views of a hand-held clip strayed up to 16 from their own mean, and our 12 minutes of video cannot calibrate it.
+The history therefore only prevents alarms. It takes a frame 0.25 ms at 96 px, for at most 24 frames a camera and tick.
+
+## Founding
+
+A signature is fixed when its variant is founded. One that followed the boxes would end at dawn's, and two means over nearly the same boxes
+would reveal one box's. For each of eight drifts, 300 mosaic cameras formed one group, and all 2,400 formed eight. The mean of the first three
+matched 299 or 300. Sketches remain for updates with no signature: those of 0.4.0, and drifts that only labels show.
+
+Private variants of one drift cannot be averaged, since two boxes on one of them could subtract it. They are withdrawn instead, which
+costs their boxes a round on the stable model. A box of 0.4.0 indexes its counters by the variant's number, so numbers above four have a key of their own in the pointer.
+
+## What failed on the way
+
+The figures are bad answers of the perceptron, on 20 simulated boxes and seed 1.
+
+| Attempt | Result |
+| --- | --- |
+| Reserve a second pass for clean cameras with every model | `stadium_exit` refused 1.26% for 0.20%, and went from 18.0 to 18.7%. Now only scales reserve it |
+| An early commit at every input alarm | `boot_at_night` went from 10.2 to 10.5%: its short rounds had too few labels. Now only scales start one |
+| Judge every window by its mean | `dusk` mixes day and night frames. Alarms came and went every few seconds and outdated the labels: 23 to 29%, for 19.5%. We first blamed a deepening drift, and then three drifts on one box. Leaving mixed cameras to labels gave 19.3% |
+| Drop a label that is nearer to other conditions by 8 squared units | It dropped 2% of a drift's labels, and the first variant of a small model erred 25% for 19%. With 16 it is 19% |
+| Add every view below the alarm to the camera's history | On `video.py`, a night at 0.9 of a fixed view's limit became normal, and none of ten boxes found its variant the next night. Now a jump from the history is left out |
+| One tight radius for founders | A class mix put the third of three boxes on a private variant: 34% wrong for 19%. Now a group of one or two joins a near one |
+
+## Results
+
+Bad answers of the perceptron in per cent, on 20 simulated boxes and seeds 31 and 32, which nothing was tuned on. The mean of the 22 pairs
+fell by 0.24 point. The worst rose by 0.6. Two small fixes followed these runs: faulty cameras, and the history.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `stadium_exit` | 14.1, 23.2 | 13.7, 21.7 |
+| `scarce_labels` | 17.7, 26.2 | 17.1, 26.3 |
+| `two_drifts` | 20.4, 19.8 | 20.1, 19.2 |
+| `two_tilts` | 22.0, 22.7 | 21.2, 23.4 |
+| `drifts_end` | 21.2, 19.7 | 21.4, 20.0 |
+| `six_drifts` | 10.2, 11.1 | 10.5, 10.8 |
+| `drift_returns` | 9.2, 10.3 | 9.0, 9.9 |
+| `boot_at_night` | 10.7, 11.6 | 9.7, 10.9 |
+| `mild_drift` | 9.1, 9.8 | 8.8, 9.8 |
+| `dusk` | 20.4, 20.3 | 20.1, 20.5 |
+| `ordinary_day` | 17.5, 18.1 | 17.5, 18.1 |
+
+A frozen model has 17.5 and 17.9 on `ordinary_day`, so learning still costs 0.04 and 0.16 point there.
+
+On four real boxes with ResNet-18 in INT8 and no augmentation, night found a variant with no label. After 67 labelled frames on each of three boxes,
+posted by day, the fourth erred 30% the next night. One more frame on each of the three was committed, and moved the four's mean from 33 to 34%.
+That is within the noise of 320 frames a box, and it is no gain.
+
+A transposition of noisy patterns keeps the signature. On real boxes with 1% and 5% labels, its variant still outlasted it by 90 s, although a trial now takes 16
+labels for 32. Those boxes got about 5 and 25 labels in that time.
