@@ -32,6 +32,9 @@ The price is on fixed views. Of 25, rain, fog and snow alarmed at most one. A ti
 find them, but views of a hand-held clip strayed up to 16 from their own mean, and our 12 minutes of video cannot calibrate it.
 The history therefore only prevents alarms. It takes a frame 0.25 ms at 96 px, for at most 24 frames a camera and tick.
 
+On a host of 1,000 perceptron boxes, that tripled the agent's CPU time. A whole model's camera is now analysed only every 10 s while
+its brightness and contrast are steady, and labels with few errors are not placed. A tick of three cameras fell from 3.5 to 1.4 ms (one run each).
+
 ## Founding
 
 A signature is fixed when its variant is founded. One that followed the boxes would end at dawn's, and two means over nearly the same boxes
@@ -57,7 +60,7 @@ The figures are bad answers of the perceptron, on 20 simulated boxes and seed 1.
 ## Results
 
 Bad answers of the perceptron in per cent, on 20 simulated boxes and seeds 31 and 32, which nothing was tuned on. The mean of the 22 pairs
-fell by 0.24 point. The worst rose by 0.6. Two small fixes followed these runs: faulty cameras, and the history.
+fell by 0.24 point. The worst rose by 0.6. Three changes followed these runs: faulty cameras, the history, and steady cameras.
 
 | Scenario | Before | After |
 | --- | --- | --- |

@@ -34,6 +34,7 @@ def list_alarms(reference: bytes, ticks: Iterable[np.ndarray]) -> np.ndarray:
     """Return whether the camera alarms after each tick's frames."""
     matcher, alarms = InputMatcher(), []
     matcher.accept_reference(reference)
+    matcher.follows_drifts = False  # as for a model that trains scales
     camera = matcher.open_camera(0)
     for index, frames in enumerate(ticks):
         matcher.add_frames(camera, TICK_S * (index + np.arange(len(frames)) / len(frames)), frames)

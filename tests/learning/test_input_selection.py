@@ -1,5 +1,7 @@
 """Inputs raise alarms and choose variants, with no label or with late ones."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -150,6 +152,17 @@ def test_drift_below_the_alarm_of_a_fixed_view_does_not_become_its_history():
         box.selector.observe_frames(0, np.array([box.now_s]), frames)
         box.selector.review_choice(box.now_s)
     assert box.selector.requested_variant == 1
+
+
+@pytest.mark.parametrize(("trains_scales", "expected_count"), [(False, 4), (True, 36)])
+def test_steady_camera_of_a_whole_model_is_analysed_rarely(trains_scales, expected_count):
+    box = create_unlabelled_box()
+    box.start_version(0, trains_scales=trains_scales)
+    box.run(10, [])
+    monitor = box.selector.inputs.cameras[0].monitor
+    monitor.add_frames = Mock(wraps=monitor.add_frames)
+    box.run(36, [])
+    assert monitor.add_frames.call_count == pytest.approx(expected_count, abs=4)
 
 
 def test_labels_revoke_a_variant_that_the_inputs_match():

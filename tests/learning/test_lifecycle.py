@@ -10,7 +10,7 @@ from hypothesis.stateful import RuleBasedStateMachine, rule
 from mirabel.coordinator.protocol.publishing import add_canary
 from mirabel.learning.exchange.sketches import SKETCH_BYTES, encode_sketch
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
-from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX, VariantTable
+from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, STABLE, VariantTable
 from mirabel.learning.variants.lifecycle import RoundUpdates, advance_variants, route_updates
 from tests.support.learning import create_pointer
 
@@ -38,14 +38,14 @@ class Lifecycle(RuleBasedStateMachine):
         groups=strategies.lists(
             strategies.tuples(
                 strategies.integers(1, 4),  # its size
-                strategies.integers(0, VARIANT_COUNT_MAX),  # the variant that it trained
+                strategies.integers(0, COMMON_VARIANT_COUNT),  # the variant that it trained
                 strategies.integers(0, 9),  # its drift
                 strategies.sampled_from([20, 20, 8, 0]),  # its score
             ),
             max_size=9,
         ),
         zero_ids=strategies.sets(strategies.sampled_from(BOX_IDS), max_size=3),
-        refused=strategies.sets(strategies.integers(0, VARIANT_COUNT_MAX), max_size=1),
+        refused=strategies.sets(strategies.integers(0, COMMON_VARIANT_COUNT), max_size=1),
     )
     def close_round(self, groups, zero_ids, refused):
         items = [create_summary(*group) for size, *group in groups for _ in range(size)]
@@ -60,7 +60,8 @@ class Lifecycle(RuleBasedStateMachine):
         canaries = {item.variant for item in self.table.variants if item.canary_tag}
         assert canaries.isdisjoint({*routes, *(route.parent for route in routes.values())})
         used = {summary.record.variant for summary in summaries.values()}
-        unused = set(range(1, VARIANT_COUNT_MAX + 1)) - {*routes, *canaries, *used}
+        # These updates have no signature, so they can take only the numbers that 0.4.0 knows.
+        unused = set(range(1, COMMON_VARIANT_COUNT + 1)) - {*routes, *canaries, *used}
         records = [summaries[key].record for key in rejected if rejected[key] == "no_free_variant"]
         if records and unused:
             # Only a public variant's last boxes, which evict no public one beside a private one.
@@ -76,7 +77,7 @@ class Lifecycle(RuleBasedStateMachine):
         self.table = VariantTable(advance_variants(self.table.variants, entries))
         self.version += 1
         numbers = {item.variant for item in self.table.variants}
-        assert previous_numbers <= numbers <= set(range(1, VARIANT_COUNT_MAX + 1))
+        assert previous_numbers <= numbers <= set(range(1, COMMON_VARIANT_COUNT + 1))
         self.steps |= {
             number: [*self.steps[route.parent], set(route.box_ids) - zero_ids]
             for number, route in routes.items()
@@ -88,7 +89,7 @@ class Lifecycle(RuleBasedStateMachine):
                     assert len(contributor_ids) not in (1, 2) or box_id in contributor_ids
 
     @rule(
-        variant=strategies.integers(1, VARIANT_COUNT_MAX),
+        variant=strategies.integers(1, COMMON_VARIANT_COUNT),
         sizes=strategies.lists(strategies.integers(1, 5), min_size=2, max_size=6),
         zero_ids=strategies.sets(strategies.sampled_from(BOX_IDS), max_size=3),
     )
@@ -107,4 +108,6 @@ class Lifecycle(RuleBasedStateMachine):
 
 
 TestLifecycle = Lifecycle.TestCase
-TestLifecycle.settings = settings(max_examples=40, stateful_step_count=12, deadline=None)
+TestLifecycle.settings = settings(
+    max_examples=40, stateful_step_count=12, deadline=None, derandomize=True
+)

@@ -28,6 +28,8 @@ _CONTRAST_MIN = 1.5 / 255  # of a thumbnail of integers; sensor noise alone has 
 _SCENE_DIFFERENCE_MIN, _MOTION_DIFFERENCE_MIN = 0.25, 0.05
 _STILL_INTERVAL_S = 1.0  # a view that does not change still adds one scene in this time
 _SCENE_COUNT_MIN = 6
+# Frames are steady if their mean and deviation move by under this fraction of the deviation.
+_STEADY_CHANGE_MAX, _STEADY_INTERVAL_S = 0.15, 9.0
 _CHANGE_DISTANCE_MIN = 14.0  # between two parts of the window, in standard errors
 # A camera alternates between conditions once this many more windows had two of them than one.
 _MIXED_WINDOW_COUNT_MIN, _MIXED_WINDOW_COUNT_MAX = 1.5, 4.0
@@ -54,6 +56,7 @@ class CameraMonitor:
         self._requested_at_s, self._gap_s = -math.inf, 0.0
         self._sampled_at_s = self._failed_at_s = -math.inf
         self._checksum: int | None = None
+        self._levels = (0.0, 0.0)  # of the frames that were added last
         # When each of these began, or infinity.
         self._failing_since_s = self._blank_since_s = self._frozen_since_s = math.inf
 
@@ -72,6 +75,19 @@ class CameraMonitor:
         if failed_at_s > max(self._failed_at_s, 0):
             self._failed_at_s = failed_at_s
             self._failing_since_s = min(self._failing_since_s, failed_at_s)
+
+    def is_steady(self, times_s: Array, frames: Array) -> bool:
+        """Return whether `frames` look like the last that were added, which was a short time ago.
+
+        This takes a tenth of the time of adding them.
+        """
+        is_due = times_s[-1] >= self._sampled_at_s + _STEADY_INTERVAL_S or len(frames) < 2
+        is_full = len(self._times_s) == WINDOW_SCENE_COUNT and self._blank_since_s == math.inf
+        if is_due or not is_full or self._mixed_window_count or self._failing_since_s < math.inf:
+            return False
+        (mean, deviation), (old_mean, old_deviation) = _measure_levels(frames), self._levels
+        change = max(abs(mean - old_mean), abs(deviation - old_deviation))
+        return change < _STEADY_CHANGE_MAX * old_deviation and bool((frames[0] != frames[-1]).any())
 
     def add_frames(self, times_s: Array, frames: Array) -> Array:
         """Return the statistics of those that are new scenes."""
@@ -93,6 +109,7 @@ class CameraMonitor:
                 rows.append(row)
         self._drop_scenes(len(self._times_s) - WINDOW_SCENE_COUNT)
         self._new_scene_count += len(rows)
+        self._levels = _measure_levels(frames)
         self._sampled_at_s = float(times_s[-1])
         previous, self._checksum = self._checksum, zlib.crc32(frames[-1].tobytes())
         if previous != self._checksum or (statistics != statistics[-1]).any():
@@ -150,6 +167,13 @@ class CameraMonitor:
     def _drop_scenes(self, count: int) -> None:
         for column in (self._statistics, self._thumbnails, self._times_s):
             del column[: max(count, 0)]
+
+
+def _measure_levels(frames: Array) -> tuple[float, float]:
+    values = frames.ravel()[:: frames.size // 2048 | 1].astype(np.float64)
+    with np.errstate(all="ignore"):
+        mean = float(values.sum()) / len(values)
+        return mean, math.sqrt(abs(float(values @ values) / len(values) - mean * mean))
 
 
 def _has_outlier(positions: Array, count_min: int = 1) -> bool:

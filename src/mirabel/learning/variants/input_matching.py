@@ -83,6 +83,10 @@ class InputMatcher:
             self._locate_offers()
 
     def add_frames(self, camera: Camera, times_s: Array, frames: Array) -> None:
+        # A whole model waits for labels anyway, and is small beside the cost of the statistics.
+        is_settled = self.follows_drifts and camera.view is not None and not camera.is_unmatched
+        if is_settled and camera.monitor.is_steady(times_s, frames):
+            return
         scenes = camera.monitor.add_frames(times_s, frames)
         if self.space is None:
             self._first_scenes += list(scenes)

@@ -79,6 +79,11 @@ class LateLabels:
         self._rows: list[Array] = []
         self._digests = set[str]()
 
+    def count_labels(self, late_count: int, label_count: int, now_s: float) -> None:
+        decay = math.exp((self._counted_at_s - now_s) / _TIME_CONSTANT_S)
+        self._late_count = decay * self._late_count + late_count
+        self._label_count, self._counted_at_s = decay * self._label_count + label_count, now_s
+
     def add_labels(
         self,
         space: SignatureSpace,
@@ -91,9 +96,7 @@ class LateLabels:
         """Mark the late rows. `present` has the cameras' positions, and `known` the variants'."""
         positions = np.nan_to_num(space.locate_statistics(statistics), posinf=0, neginf=0)
         is_late = _find_late_rows(positions, present, known)
-        decay = math.exp((self._counted_at_s - now_s) / _TIME_CONSTANT_S)
-        self._late_count = decay * self._late_count + int(is_late.sum())
-        self._label_count, self._counted_at_s = decay * self._label_count + len(is_late), now_s
+        self.count_labels(int(is_late.sum()), len(is_late), now_s)
         if self._late_count < _END_FRACTION * self._label_count:
             self.clear_drift()
         elif is_late.any() and self._late_count >= _START_FRACTION * self._label_count:

@@ -32,6 +32,7 @@ _STABLE_TRIAL_INTERVAL_MAX_S = 900.0
 # An input drift that has made no variant by then is harmless or cannot be learned without labels.
 _INPUT_ALARM_TIMEOUT_S = 600.0
 _FILTERED_CAMERA_COUNT_MAX = 40  # bounds the size of a `TrainingFocus`
+_CORRECT_LABEL_COUNT_MIN, _CORRECT_ERROR_RATE_MAX = 6, 0.2
 _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
 # For each trial of a task that moved with no evidence of its own, or whose inputs give none.
 _TASK_TRIAL_LABEL_COUNT = 16
@@ -197,7 +198,14 @@ class VariantSelector:
         self.inputs.add_frames(entry, times_s, frames)
 
     def observe_labels(self, examples: Examples, now_s: float) -> None:
-        if space := self.inputs.label_space:
+        # Many labels that show few errors are of no drift, ended or not.
+        is_correct = (
+            len(examples) >= _CORRECT_LABEL_COUNT_MIN
+            and examples.is_wrong.mean() < _CORRECT_ERROR_RATE_MAX
+        )
+        if is_correct and self._late.statistics is None:
+            self._late.count_labels(0, len(examples), now_s)
+        elif space := self.inputs.label_space:
             present = [item.view.position for item in self._cameras.values() if item.view]
             known = list(self.inputs.positions.values())
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
@@ -476,7 +484,8 @@ class VariantSelector:
         """A task learns what its drifted cameras see, or else what any of its cameras does."""
         views = {key: item.view for key, item in self._cameras.items() if item.view}
         space, late = self.inputs.label_space, self._late.statistics
-        if space is None or len(views) > _FILTERED_CAMERA_COUNT_MAX:
+        has_conditions = self.inputs.positions or self._alarmed_cameras or late is not None
+        if space is None or not has_conditions or len(views) > _FILTERED_CAMERA_COUNT_MAX:
             return LabelFilter()
         normal = np.zeros(len(space.mean))
         target = normal if late is None else space.locate_statistics(late)
