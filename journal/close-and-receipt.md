@@ -56,6 +56,7 @@ Sending each update only to the closer and its successor would need 2.3 copies, 
   cut: 6,000 uploads in 70 s need 3.5 s for the last 5%. So it is 95% at the round's end, and 99% during a wait.
 - **A bound from the round's end.** A quorum that returns after it would close an empty round while every update waits in an outbox. The bound counts only time with a quorum.
 - **Waiting for every announced box.** A bus that enters a tunnel would cost the whole bound. Without progress the round closes, and only a replica's failure excuses silence.
+- **Any failure excuses every missing box.** With a follower that paused for 3 s of every 10, and one of 8 real boxes switched off, a 60 s round committed 60.1 s late (0.4.0: 31.8 s). A failure now excuses only a box that has reported within one interval and one failover.
 - **Weights.** Boxes are counted, not weighted: an update's weight is known only once it is trained.
 
 ## Testing

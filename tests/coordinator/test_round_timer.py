@@ -56,6 +56,7 @@ class ScheduledUploads:
     worker_failure_s: float = math.inf
     variant: int = 0
     is_announced: bool = True
+    reported_s: float = math.inf  # the time of its boxes' last reports
 
     @property
     def held_count(self):
@@ -89,14 +90,16 @@ class ScheduledNode(Node):
             for key, item in self._schedules.items()
         }
         records = {
-            box_id: SimpleNamespace(report=replace(REPORT, serving_variant=item.variant))
+            box_id: SimpleNamespace(
+                report=replace(REPORT, serving_variant=item.variant), received_s=item.reported_s
+            )
             for key, item in self._schedules.items()
             for box_id in self._box_ids[key] * item.is_announced
         }
-        self.monitor = SimpleNamespace(telemetry=SimpleNamespace(boxes=records))
+        self.monitor = SimpleNamespace(telemetry=SimpleNamespace(boxes=records), clock=get_time_s)
         self.is_closing = self.is_awaiting_uploads = False
         self._early_round, self._accepting_ids, self._heartbeat_requests = int(is_early), set(), {}
-        self._observed_at = self._failed_at = -math.inf
+        self._observed_at = self._failed_at = self._returned_at = -math.inf
 
     @property
     def waiting_reason(self):
@@ -339,18 +342,19 @@ def test_round_waits_for_bodies_that_share_a_link(held_count, box_count, stored_
 @pytest.mark.parametrize("start_s", [-8, -math.inf], ids=["partition", "restart"])
 @pytest.mark.parametrize("end_s", [10.1, 25.1, 300.1])
 def test_round_waits_for_retries_after_a_quorum_returns(start_s, end_s):
-    retries = ScheduledUploads([end_s + 6] * 6, start_s=end_s + 5)
+    retries = ScheduledUploads([end_s + 6] * 6, start_s=end_s + 5, reported_s=-18)
     assert 6 <= measure_close_delay_s(outage_s=(start_s, end_s), b=retries) - end_s < 6.5
 
 
-def test_repeated_failures_delay_a_round_only_to_the_limit():
+@pytest.mark.parametrize(("reported_s", "expected_s"), [(math.inf, 120), (-10, 15), (-30, 0)])
+def test_repeated_failures_delay_a_round_only_for_a_box_that_reports(reported_s, expected_s):
     class FailingNode(ScheduledNode):
         def _observe_failures(self):
             self._record_failure()
             return super()._observe_failures()
 
-    missing = ScheduledUploads([math.inf], start_s=math.inf)
-    assert measure_close_delay_s(FailingNode, b=missing) == approximate(120)
+    missing = ScheduledUploads([math.inf], start_s=math.inf, reported_s=reported_s)
+    assert measure_close_delay_s(FailingNode, b=missing) == approximate(expected_s)
 
 
 @pytest.mark.parametrize(

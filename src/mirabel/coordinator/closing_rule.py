@@ -7,10 +7,11 @@ waits one grace period at most. See journal/close-and-receipt.md.
 
 import math
 from collections import Counter
-from collections.abc import Collection, Hashable, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
 from typing import NamedTuple
 
 from mirabel.common.structs import Message
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import get_failover_s, get_grace_s, get_wait_limit_s
 from mirabel.wire.boxes import Report
 
@@ -43,6 +44,7 @@ class RoundProgress(NamedTuple):
     expected: Mapping[str, Hashable]  # each box's model
     held_box_ids: Collection[str]
     activities: Collection[UploadActivity]  # of the replicas that accept uploads
+    get_silence_s: Callable[[str], float]  # of a box, while this replica could have heard it
     is_early: bool = False
 
 
@@ -70,6 +72,8 @@ class ClosingRule:
         # Paced uploads end this long before the round does, so a dropout delays nothing.
         margin_s = max(get_failover_s(round_period_s), STALL_TIMEOUT_MIN_S)
         self._stall_timeout_s = min(margin_s, self._grace_s)
+        # A box that is silent for longer is offline, and does not fail over.
+        self._silence_max_s = get_report_interval_s(round_period_s) + FAILOVER_DURATION_S
         self._grace_end_s = math.inf
         self._missing_fraction_max = MISSING_FRACTION_MAX
 
@@ -78,7 +82,8 @@ class ClosingRule:
         activities = progress.activities
         expected = dict.fromkeys(key for item in activities for key in item.started_box_ids)
         expected |= progress.expected
-        missing = Counter(expected[key] for key in expected if key not in progress.held_box_ids)
+        missing_ids = [key for key in expected if key not in progress.held_box_ids]
+        missing = Counter(expected[key] for key in missing_ids)
         has_queue = any(item.has_queue for item in activities)
         if not (missing or has_queue):
             return True
@@ -91,6 +96,8 @@ class ClosingRule:
             LATER_MISSING_FRACTION_MAX,
         )
         failure_age_s = min((item.failure_age_s for item in activities), default=0.0)
+        if all(progress.get_silence_s(key) > self._silence_max_s for key in missing_ids):
+            failure_age_s = math.inf
         if has_queue or failure_age_s < RESEND_DURATION_S:
             self._grace_end_s = math.inf
         elif missing.total() <= MISSING_COUNT_MAX or all(
@@ -99,5 +106,5 @@ class ClosingRule:
             self._grace_end_s = min(self._grace_end_s, waited_s + self._grace_s)
         return waited_s >= self._grace_end_s or (
             failure_age_s >= FAILOVER_DURATION_S
-            and min(item.idle_s for item in activities) >= self._stall_timeout_s
+            and all(item.idle_s >= self._stall_timeout_s for item in activities)
         )

@@ -91,7 +91,7 @@ class Node:
         self._early_round = 0
         self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
         self._accepting_ids: set[str] = set()  # the replicas that took uploads at `_observed_at`
-        self._observed_at = self._failed_at = -math.inf
+        self._observed_at = self._failed_at = self._returned_at = -math.inf
         self.command_leases = CommandLeases(self.secret)
         self._heartbeat_requests: dict[str, tuple[float, Heartbeat]] = {}  # with their times
         self.close_failures = FailureTracker()
@@ -169,7 +169,12 @@ class Node:
         }
         activities = [item.uploads for item in heartbeats.values()]
         held_ids = self.replica.uploads.get_uploads(round_number).keys()
-        return RoundProgress(expected, held_ids, activities, is_early)
+        return RoundProgress(expected, held_ids, activities, self._get_silence_s, is_early)
+
+    def _get_silence_s(self, box_id: str) -> float:
+        record = self.monitor.telemetry.boxes.get(box_id)
+        age_s = self.monitor.clock() - record.received_s if record else 0.0
+        return min(age_s, asyncio.get_running_loop().time() - self._returned_at)
 
     def _record_failure(self) -> None:
         self._failed_at = asyncio.get_running_loop().time()
@@ -186,6 +191,8 @@ class Node:
         accepting = {key: item for key, item in latest.items() if accepts_uploads(item)}
         was_paused = now - self._observed_at > PAUSE_DURATION_MAX_S
         has_returned = own_id in accepting and (was_paused or own_id not in self._accepting_ids)
+        if has_returned or own_id not in accepting:
+            self._returned_at = now
         if has_returned or self._accepting_ids - accepting.keys():
             self._record_failure()
             if own_id in accepting:
