@@ -3,6 +3,7 @@
 It serves the reference perceptron, or ResNet-18 at SIZE pixels if that is set.
 """
 
+import functools
 import os
 import sys
 from pathlib import Path
@@ -17,10 +18,15 @@ from mirabel.box.shared_state import SharedState
 from mirabel.wire.fleet import FleetSettings
 
 
-def serve_model(port, directory, device_kind, **serving_settings):
-    model, weights = workload.MODEL, workload.WEIGHTS
+@functools.cache
+def load_workload():
     if "SIZE" in os.environ:
-        model, weights = resnet_workload.load_resnet(int(os.environ["SIZE"]))
+        return resnet_workload.load_resnet(int(os.environ["SIZE"]))
+    return workload.MODEL, workload.WEIGHTS
+
+
+def serve_model(port, directory, device_kind, **serving_settings):
+    model, weights = load_workload()
     config = BoxConfig(
         id="box",
         data_dir=directory,

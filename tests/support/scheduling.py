@@ -65,10 +65,17 @@ def draw_arrivals(rates_per_s, duration_s, clump_size=1, seed=0):
 
 
 def simulate_box(
-    arrivals_s, task_indices, row_counts=None, timeouts_s=None, on_tick=None, **options
+    arrivals_s,
+    task_indices,
+    row_counts=None,
+    timeouts_s=None,
+    on_tick=None,
+    priorities=(),
+    **options,
 ):
     """`on_tick(server, now_s)` is called every `TICK_S`."""
     server, count = create_server(**options), len(arrivals_s)
+    server.priorities.update(priorities)
     requests = list(
         zip(
             arrivals_s.tolist(),

@@ -90,6 +90,8 @@ def _describe_error(document: dict[str, Any], message: str) -> str:
         reason = f"Expected {IDENTIFIER_DESCRIPTION}"
     elif repr(PRINTABLE_PATTERN) in reason:
         reason = f"Expected {PRINTABLE_DESCRIPTION}"
+    if "[...]" in location.removesuffix("[...]"):  # msgspec omits the key of a dictionary
+        return f"{location}: {reason}"
     value: Any = document
     for key in re.findall(r"\w+", location):
         value = value[int(key)] if isinstance(value, list) else value[key]

@@ -23,8 +23,9 @@ from mirabel.scheduling.arrivals import ALL_TASKS_ROUTE, Arrivals
 from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.plan import OVERHEAD_MIN_S, Batch, Entry, Plan, R
+from mirabel.scheduling.priorities import Priorities
 from mirabel.scheduling.refusal_budget import RefusalBudget
-from mirabel.scheduling.settings import ServingSettings
+from mirabel.scheduling.settings import DEFAULT_PRIORITY, ServingSettings
 
 Refusal = Literal["stale", "deadline", "overload", "training"]
 
@@ -99,7 +100,9 @@ class ServingCore(Generic[R]):
         self._arrivals = Arrivals(deadline_s)
         self._budget = RefusalBudget(settings)
         self._may_wait = settings.batching == "lazy"
-        self._deadline_s = self._timeout_min_s = deadline_s
+        self._priorities = Priorities(settings.tasks.values(), deadline_s)
+        self._deadline_s = deadline_s
+        self._timeout_min_s = self._default_timeout_s = self._priorities.get_configured_timeout()
         self._has_overhead = _has_overhead(latency)
 
         self._plan = Plan[R](latency, settings.batch_rows_max)
@@ -132,11 +135,12 @@ class ServingCore(Generic[R]):
         now_s: float,
         decode_s: float = 0.0,
         camera: int | None = None,
+        priority: int = DEFAULT_PRIORITY,
     ) -> Refusal | None:
         """Add `request` to the plan, or return why not. Its tasks share one backbone pass.
 
         `decode_s` is the CPU time by which its decoding and its outputs will lengthen its batch.
-        `camera` selects its model, and defaults to its route.
+        `camera` selects its model, and defaults to its route. A lower `priority` is more urgent.
         """
         host, arrivals, plan = self.host, self._arrivals, self._plan
         batches = plan.batches
@@ -167,11 +171,30 @@ class ServingCore(Generic[R]):
             self._overlapped_at_s = time_s
             if not self.is_replaying and self.has_backlog():
                 start_s += _INPUT_SLICE_S * len(batches)
-            if self.reserves_second_pass and self.stable_cameras and batches:
-                second_pass_s = self._predict_second_pass(camera)
+            if self.reserves_second_pass and self.stable_cameras:
+                second_pass_s = plan.predict_second_pass(camera, self.stable_cameras)
         batch, finish_s = plan.find_batch(row_count, start_s + work_s, second_pass_s)
-        if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
+        entry = Entry(request, camera, row_count, decode_s, deadline_s, margin_factor, due_s)
+        is_urgent, reserve_s = False, 0.0
+        if priority != DEFAULT_PRIORITY or self._priorities.is_active:
+            timeout_s = deadline_s - arrival_s
+            is_urgent = self._priorities.record_request(priority, route, work_s, timeout_s, now_s)
+            if is_urgent:
+                self._limit_batches()
+            if is_queued:
+                reserve_s = self._compute_reserve(priority, finish_s - time_s, due_s - time_s)
+        if now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
+        if finish_s > due_s:
+            may_overtake = is_urgent or not (reserve_s or arrivals.is_heavy(route))
+            may_overtake = may_overtake and margin_factor < 1.0 and bool(batches)
+            cameras = self.stable_cameras if self.reserves_second_pass else ()
+            if not (may_overtake and plan.try_overtake(entry, start_s, cameras)):
+                return self._refuse_rows("deadline", row_count, work_s, time_s)
+            self.idle_until_s = -math.inf
+            arrivals.admitted_s[route] += work_s
+            arrivals.admitted_row_count += row_count
+            return None
 
         slack_s = 0.0
         if time_s < self._reserved_until_s:
@@ -179,25 +202,24 @@ class ServingCore(Generic[R]):
         elif is_queued:
             fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
             slack_s = fraction * (finish_s - arrival_s - work_s)
-        if finish_s + slack_s > due_s and arrivals.is_heavy(route):
-            if is_queued:
+            if reserve_s:  # light routes must still find room before heavy ones
+                slack_s = max(slack_s, reserve_s + _SLACK_FRACTION * (finish_s - arrival_s))
+        is_over_share = finish_s + slack_s > due_s and not is_urgent and arrivals.is_heavy(route)
+        if is_over_share or finish_s + reserve_s > due_s:
+            if is_queued and not self._priorities.has_higher_requests(priority, route):
                 self._overloading_tasks.add(task_indices)
                 self.unchecked_age_s = -math.inf
             return self._refuse_rows("overload", row_count, work_s, time_s)
 
         if not batches:
             self._planned_at_s = time_s
-        if second_pass_s and batch.entries:
-            batch.second_pass_s = second_pass_s
-            batch.decode_s += second_pass_s
         # A row that joins a waiting batch advances its start by no more than its own time.
         is_joining = due_s >= batch.due_s and not (decode_s or second_pass_s) and row_count == 1
         idle_until_s = self._free_at_s
         if is_joining and batch.row_count < self._waiting_row_count_max:
             idle_until_s = self.idle_until_s - work_s
         self.idle_until_s = idle_until_s if idle_until_s > self._free_at_s else self._free_at_s
-        entry = Entry(request, camera, row_count, decode_s, deadline_s, margin_factor)
-        plan.add_entry(entry, batch, due_s)
+        plan.add_entry(entry, batch, due_s, second_pass_s)
         arrivals.admitted_s[route] += work_s
         arrivals.admitted_row_count += row_count
         return None
@@ -398,13 +420,18 @@ class ServingCore(Generic[R]):
         self._short_timeout_at_s, self._idle_read_delay_s = now_s, 0.0
         return math.sqrt(timeout_s / self._deadline_s)
 
-    def _predict_second_pass(self, camera: int) -> float:
-        """Return the overhead of running the last batch with the model of `camera` too."""
-        last, stable = self._plan.batches[-1], self.stable_cameras
-        if not last.entries or last.second_pass_s:
-            return 0.0
-        is_other_model = (camera in stable) != (last.entries[0].camera in stable)
-        return is_other_model * self.latency.overhead_s
+    def _limit_batches(self) -> None:
+        """No batch is preempted, so one may take only half of the time of an urgent request."""
+        if (timeout_s := self._priorities.get_urgent_timeout()) < math.inf:
+            timeout_s -= math.sqrt(timeout_s / self._deadline_s) * self.host.margin_s
+        self._plan.limit_duration(timeout_s / 2)
+        self._waiting_row_count_max = 0
+
+    def _compute_reserve(self, priority: int, wait_s: float, wait_max_s: float) -> float:
+        """Return the slack that a request must leave for those that may overtake it."""
+        window_s, latency = max(0.0, min(2 * wait_s, wait_max_s)), self.latency
+        count, work_s = self._priorities.predict_higher_work(priority, window_s, latency.row_s)
+        return work_s + min(count, len(self._plan.batches) + 1) * latency.overhead_s
 
     def _record_stall(self, start_s: float, now_s: float) -> None:
         if now_s - start_s > self.host.stall_min_s:
@@ -472,7 +499,10 @@ class ServingCore(Generic[R]):
         self.utilization = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
         self._is_overloaded = self.utilization > _OVERLOAD_UTILIZATION
         self._early_s = max(self._deadline_s - self._target_s, arrivals.get_hidden_pause())
-        self._timeout_min_s += _TIMEOUT_GAIN * (self._deadline_s - self._timeout_min_s)
+        self._timeout_min_s += _TIMEOUT_GAIN * (self._default_timeout_s - self._timeout_min_s)
+        if self._priorities.is_active:
+            self._priorities.update_levels(elapsed_s, now_s)
+            self._limit_batches()
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         is_busy = (
             self.utilization + arrivals.rows_per_s * latency.overhead_s >= _BUSY_UTILIZATION
@@ -484,6 +514,7 @@ class ServingCore(Generic[R]):
             self._may_wait
             and self._target_s
             and arrivals.rows_per_s > _DELAYED_READ_RATE_MIN
+            and self._default_timeout_s == self._deadline_s
             and now_s - self._short_timeout_at_s > _TIMEOUT_MEMORY_S
         )
         delay_s = min(self._deadline_s - self._early_s, _READ_INTERVAL_FRACTION * self._deadline_s)

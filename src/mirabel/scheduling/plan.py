@@ -23,6 +23,7 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
     decode_s: float
     deadline_s: float
     margin_factor: float
+    due_s: float  # its deadline less its margin at admission
 
 
 class Batch(msgspec.Struct, Generic[R], gc=False):
@@ -43,7 +44,14 @@ class Plan(Generic[R]):
         self.batches: list[Batch[R]] = []
         self.batch_rows_max = batch_rows_max
         self._latency = latency
-        self.full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
+        self.limit_duration(math.inf)
+
+    def limit_duration(self, duration_s: float) -> None:
+        """Count a batch as full once it takes `duration_s`, if it is not full sooner."""
+        latency = self._latency
+        full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
+        rows_s = (duration_s - latency.overhead_s) * latency.calibrated_row_s / latency.row_s
+        self._full_s = min(full_s, max(rows_s, latency.calibrated_row_s / 2))
 
     def find_batch(
         self, row_count: int, finish_s: float, joining_s: float = 0.0
@@ -65,20 +73,51 @@ class Plan(Generic[R]):
             return batch, finish_s + joining_s
         return Batch([]), finish_s + latency.overhead_s
 
-    def add_entry(self, entry: Entry[R], batch: Batch[R], due_s: float) -> None:
+    def add_entry(
+        self, entry: Entry[R], batch: Batch[R], due_s: float, second_pass_s: float = 0.0
+    ) -> None:
         if not batch.entries:
             self.batches.append(batch)
+        elif second_pass_s:
+            batch.second_pass_s = second_pass_s
+            batch.decode_s += second_pass_s
         batch.entries.append(entry)
         batch.row_count += entry.row_count
         batch.decode_s += entry.decode_s
         if due_s < batch.due_s:
             batch.due_s = due_s
 
+    def predict_second_pass(self, camera: int, cameras: tuple[int, ...]) -> float:
+        """Return what `camera` adds to the last batch, if a second model answers `cameras`."""
+        last = self.batches[-1] if self.batches else None
+        if last is None or not last.entries or last.second_pass_s:
+            return 0.0
+        is_other_model = (camera in cameras) != (last.entries[0].camera in cameras)
+        return is_other_model * self._latency.overhead_s
+
+    def try_overtake(self, new: Entry[R], start_s: float, cameras: tuple[int, ...]) -> bool:
+        """Divide the queue again with `new`, earliest due time first, if all stay on time.
+
+        A second pass is reserved for `cameras`. Like a repair, this drops a reservation.
+        """
+        previous = self.batches.copy()
+        entries = [entry for batch in previous for entry in batch.entries]
+        self.batches.clear()
+        for entry in sorted([*entries, new], key=lambda entry: entry.due_s):
+            pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
+            work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
+            batch, finish_s = self.find_batch(entry.row_count, start_s + work_s, pass_s)
+            if finish_s > entry.due_s:
+                self.batches[:] = previous
+                return False
+            self.add_entry(entry, batch, entry.due_s, pass_s)
+        return True
+
     def compute_room(self, batch: Batch[R], row_count: int) -> float:
         """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
         if batch.is_closed or batch.row_count + row_count > self.batch_rows_max:
             return 0.0
-        return self.full_s - batch.row_count * self._latency.calibrated_row_s - batch.decode_s
+        return self._full_s - batch.row_count * self._latency.calibrated_row_s - batch.decode_s
 
     def compute_slack(self, start_s: float) -> float:
         """Return how much later the first batch could start, with none ending after it is due."""

@@ -6,6 +6,18 @@ import msgspec
 
 from mirabel.common.structs import NonNegativeFloat, PositiveFloat, Settings
 
+DEFAULT_PRIORITY, LOWEST_PRIORITY = 3, 5  # 1 is the highest
+
+
+class TaskServingSettings(Settings, frozen=True):
+    """The defaults of one task's requests."""
+
+    priority: Annotated[int, msgspec.Meta(ge=1, le=LOWEST_PRIORITY)] = DEFAULT_PRIORITY
+    deadline_ms: PositiveFloat | None = None  # at most the fleet's, which is the default
+
+    def get_timeout_s(self, deadline_s: float) -> float:
+        return deadline_s if self.deadline_ms is None else min(self.deadline_ms / 1000, deadline_s)
+
 
 class ServingSettings(Settings, frozen=True):
     # "lazy" delays a batch on a busy box so that fewer, larger batches leave more compute for
@@ -28,3 +40,4 @@ class ServingSettings(Settings, frozen=True):
     # answer those requests. See journal/refusal-budget.md.
     reserve_training: bool = False
     batch_rows_max: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 256
+    tasks: dict[str, TaskServingSettings] = {}  # noqa: RUF012 (msgspec copies empty defaults)

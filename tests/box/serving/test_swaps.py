@@ -50,7 +50,7 @@ def test_versions_do_not_fall_when_the_stable_model_answers_a_later_request_firs
 def test_versions_do_not_fall_when_a_repaired_plan_runs_the_oldest_request_last(
     tmp_path, monkeypatch
 ):
-    def add_entry_first(plan, entry, batch, due_s):
+    def add_entry_first(plan, entry, batch, due_s, second_pass_s=0.0):
         plan.batches.insert(0, type(batch)([entry], entry.row_count, due_s=due_s))
 
     monkeypatch.setattr(Plan, "add_entry", add_entry_first)

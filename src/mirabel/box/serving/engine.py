@@ -19,6 +19,7 @@ from mirabel.box.serving.metrics import ServingCounters
 from mirabel.box.serving.reservations import Reservation
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore
+from mirabel.scheduling.settings import DEFAULT_PRIORITY
 
 logger = logging.getLogger(__name__)
 
@@ -121,7 +122,13 @@ class InferenceEngine:
             return self.closed_reason or "no_model"
         return None
 
-    def submit(self, request: Inference, now_s: float, output_s: float = 0.0) -> str | None:
+    def submit(
+        self,
+        request: Inference,
+        now_s: float,
+        output_s: float = 0.0,
+        priority: int = DEFAULT_PRIORITY,
+    ) -> str | None:
         """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
         is_changing = self.closed_reason or self.next_loaded or self._reservation
@@ -139,6 +146,7 @@ class InferenceEngine:
             now_s,
             decode_s,
             request.camera,
+            priority,
         ):
             return self.count_refusal(reason, task_indices, row_count)
         if request.is_pinned:

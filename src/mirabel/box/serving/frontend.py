@@ -23,6 +23,7 @@ from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import FrameStore, remove_frames
 from mirabel.box.storage.recent_answers import RecentAnswers, compute_default_bytes
 from mirabel.learning.model.model import Model
+from mirabel.scheduling.settings import ServingSettings
 
 
 class HttpFrontend:
@@ -36,7 +37,7 @@ class HttpFrontend:
         clock: ArrivalClock,
         listener: socket.socket,
         tls_context: ssl.SSLContext | None,
-        row_count_max: int,
+        serving: ServingSettings,
     ) -> None:
         settings = config.server
         self._answers = answers = RecentAnswers(
@@ -45,7 +46,14 @@ class HttpFrontend:
         self._frames = frames = _open_frames(config, model, shared_state)
         deadline_s = config.fleet.deadline_ms / 1000
         engine.responder = inference = InferenceEndpoint(
-            model, engine, answers, frames, deadline_s, row_count_max, settings.unique_request_ids
+            model,
+            engine,
+            answers,
+            frames,
+            deadline_s,
+            serving.batch_rows_max,
+            settings.unique_request_ids,
+            serving.tasks,
         )
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
         label_queue = LabelQueue(config, model, shared_state)

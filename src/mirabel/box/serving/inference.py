@@ -3,7 +3,7 @@
 import functools
 import time
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -27,6 +27,7 @@ from mirabel.box.serving.protocol import (
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
 from mirabel.box.serving.row_counts import find_row_count
+from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.label_tokens import generate_tokens, is_uuid
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
@@ -34,6 +35,7 @@ from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.cameras import NAMED_CAMERA_COUNT_MAX
+from mirabel.scheduling.settings import TaskServingSettings
 
 _TEMPLATE_COUNT_MAX = 16  # for each head; a template names one camera
 _CAMERA_RECORD_INTERVAL_S = 0.25  # the resolution of the time of a camera's last request
@@ -81,6 +83,7 @@ class InferenceEndpoint:
         deadline_s: float,
         row_count_max: int,
         has_unique_ids: bool = False,
+        task_settings: Mapping[str, TaskServingSettings] | None = None,
     ) -> None:
         self._model = model
         self._engine = engine
@@ -89,6 +92,7 @@ class InferenceEndpoint:
         self._tokens = generate_tokens()
         self._has_unique_ids = has_unique_ids
         self._deadline_s = deadline_s
+        self._defaults = TaskDefaults(task_settings or {}, deadline_s)
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
         self._tasks: dict[int, TaskSpec] = {}
@@ -317,7 +321,11 @@ class InferenceEndpoint:
         return self._submit(route, connection, kind, content, arrival_s, now_s, images)
 
     def _describe_request(self, request: Request, layout: Layout) -> RequestKind:
-        return RequestKind(layout, min(request.timeout_s, self._deadline_s), request.camera_name)
+        tasks = self.get_model().spec.tasks
+        names = [tasks[index].name for index in layout.task_indices]
+        timeout_s = self._defaults.get_timeout_s(names, request.timeout_s)
+        priority = self._defaults.get_priority(names, request.priority)
+        return RequestKind(layout, timeout_s, request.camera_name, priority)
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape, self._model.spec.get_fourth_channel())
@@ -367,7 +375,7 @@ class InferenceEndpoint:
             content[0],
             layout,
         )
-        if reason := engine.submit(exchange, now_s, layout.output_s):
+        if reason := engine.submit(exchange, now_s, layout.output_s, kind.priority):
             tasks, row_count = layout.task_indices, layout.row_count
             return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
         return exchange

@@ -24,6 +24,7 @@ from mirabel.learning.datasets.images import is_image_shape
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.variants.cameras import CAMERA_NAME_LENGTH_MAX
+from mirabel.scheduling.settings import DEFAULT_PRIORITY
 
 JSON_LENGTH_HEADER = b"inference-header-content-length"
 ENCODED_INPUT = "encoded_image"
@@ -60,6 +61,7 @@ class _Output(msgspec.Struct, frozen=True, gc=False):
 
 class _RequestParameters(msgspec.Struct, frozen=True, gc=False):
     timeout: NonNegativeInt = 0  # microseconds; 0 selects the fleet's deadline
+    priority: NonNegativeInt = 0  # 1 is the highest; 0 selects that of the request's tasks
     binary_data_output: bool = False
     camera: _CameraName | NonNegativeInt | None = None
 
@@ -73,6 +75,10 @@ class Request(msgspec.Struct, gc=False):
     @property
     def timeout_s(self) -> float:
         return 1e-6 * (self.parameters.timeout or math.inf) if self.parameters else math.inf
+
+    @property
+    def priority(self) -> int:
+        return self.parameters.priority if self.parameters else 0
 
     @property
     def camera_name(self) -> str:
@@ -124,6 +130,7 @@ class RequestKind(msgspec.Struct, gc=False):
     layout: Layout
     timeout_s: float
     camera_name: str
+    priority: int = DEFAULT_PRIORITY
     camera: int = 0  # its index, once `recorded_at_s` is set
     recorded_at_s: float = -math.inf  # when the cameras' table last heard of such a request
 

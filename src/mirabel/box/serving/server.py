@@ -37,6 +37,7 @@ from mirabel.box.serving.priority import (
 from mirabel.box.serving.refusals import REFUSAL_ERRORS
 from mirabel.box.serving.reservations import InterleavedMeasurer, wait_for_loader
 from mirabel.box.serving.settings import ServerSettings
+from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory
 from mirabel.common.errors import InputError, OperationError
@@ -88,6 +89,9 @@ def create_listener(config: BoxConfig) -> socket.socket:
         )
     if config.server.label_credential_file and not is_loopback(str(address[0])):
         read_label_credential(config.server.label_credential_file)  # fails before the box starts
+    fleet = config.fleet
+    tasks = get_policy(fleet.policy, fleet.policy_overrides).serving.tasks
+    TaskDefaults(tasks, fleet.deadline_ms / 1000).check_settings(fleet.model.task_names)
     listener = socket.socket(family, socket.SOCK_STREAM)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     if family == socket.AF_INET6:
@@ -174,7 +178,7 @@ class _Server:
             clock,
             listener,
             _create_tls_context(settings),
-            self._serving.batch_rows_max,
+            serving,
         )
         self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import calibrate_latency
 from mirabel.scheduling.meter import Meter
-from mirabel.scheduling.settings import ServingSettings
+from mirabel.scheduling.settings import DEFAULT_PRIORITY, ServingSettings
 
 # The arrival time, the tasks, the row count and the timeout.
 VirtualRequest = tuple[float, tuple[int, ...], int, float]
@@ -32,6 +32,7 @@ class VirtualServer:
         self.expired: list[tuple[list[int], float]] = []
         self.refused: list[tuple[list[int], float]] = []
         self.mixed: list[int] = []  # the requests of the batches with `Batch.is_mixed`
+        self.priorities: dict[tuple[int, ...], int] = {}  # of the requests for those tasks
         self._get_resume_time = get_resume_time
         self._unread: list[VirtualRequest] = []
         self._read_count = 0
@@ -66,7 +67,13 @@ class VirtualServer:
                 if core.is_replaying and is_free and arrival_s >= core.idle_until_s:
                     self._run_device(now_s, arrival_s)
                 if core.check_arrival(arrival_s, now_s) or submit(
-                    request, task_indices, row_count, arrival_s, arrival_s + timeout_s, now_s
+                    request,
+                    task_indices,
+                    row_count,
+                    arrival_s,
+                    arrival_s + timeout_s,
+                    now_s,
+                    priority=self.priorities.get(task_indices, DEFAULT_PRIORITY),
                 ):
                     self.refused.append(([request], now_s))
                 else:

@@ -1,0 +1,70 @@
+"""Urgent requests overtake others, and no admitted request pays for that."""
+
+import numpy as np
+import pytest
+
+from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.settings import TaskServingSettings
+from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
+
+HAZARD, HAZARD_TIMEOUT_S = 2, 0.06
+CPU = {"budget": 154, "costs": ComputeCosts(batch_overhead_units=0.05), "is_replaying": False}
+
+
+def simulate_hazards(arrivals_s, tasks, /, timeout_s=HAZARD_TIMEOUT_S, priority=1, **options):
+    timeouts_s = np.where(tasks == HAZARD, timeout_s, DEADLINE_S).tolist()
+    options.setdefault("priorities", {(HAZARD,): priority})
+    outcomes = simulate_box(arrivals_s, tasks, timeouts_s=timeouts_s, **options)
+    assert not np.any(outcomes.latencies_s > timeouts_s), "an admitted request was late"
+    return outcomes
+
+
+@pytest.mark.parametrize(
+    ("capacity_per_s", "answered_min_per_s", "options"), [(320, 265, {}), (154, 148, CPU)]
+)
+def test_hazards_meet_60_ms_beside_twice_the_capacity(capacity_per_s, answered_min_per_s, options):
+    arrivals_s, tasks = draw_arrivals((2 * capacity_per_s, 8, 30), 60)
+    outcomes = simulate_hazards(arrivals_s, tasks, **options)
+    assert outcomes.get_refused_fraction(tasks == HAZARD) <= 0.001
+    assert np.isfinite(outcomes.latencies_s).sum() / 60 > answered_min_per_s
+
+
+@pytest.mark.parametrize(("priority", "is_served"), [(1, True), (3, False), (5, False)])
+def test_higher_priority_is_served_first_when_both_tasks_overload_the_box(priority, is_served):
+    arrivals_s, tasks = draw_arrivals((500, 0, 200), 10)
+    outcomes = simulate_hazards(arrivals_s, tasks, DEADLINE_S, priority)
+    assert (outcomes.get_refused_fraction(tasks == HAZARD) < 0.01) == is_served
+
+
+def test_configured_task_needs_no_recent_traffic():
+    arrivals_s, tasks = draw_arrivals((640,), 60)
+    tasks[1000::7000] = HAZARD  # further apart than a priority is remembered
+    settings = {"hazards": TaskServingSettings(1, 1000 * HAZARD_TIMEOUT_S)}
+    outcomes = simulate_hazards(arrivals_s, tasks, tasks=settings)
+    assert outcomes.get_refused_fraction(tasks == HAZARD) == 0
+
+
+def test_one_priority_for_every_request_changes_nothing():
+    arrivals_s, tasks = draw_arrivals((640,), 30)
+    expected = simulate_box(arrivals_s, tasks).get_refused_fraction(arrivals_s > 15)
+    outcomes = simulate_box(arrivals_s, tasks, priorities={(0,): 1})
+    assert outcomes.get_refused_fraction(arrivals_s > 15) == pytest.approx(expected, abs=0.005)
+
+
+def test_capacity_returns_after_the_urgent_requests_end():
+    arrivals_s, tasks = draw_arrivals((640, 0, 30), 30)
+    tasks[arrivals_s > 5] = 0
+    outcomes = simulate_hazards(arrivals_s, tasks)
+    assert np.isfinite(outcomes.latencies_s[arrivals_s > 20]).sum() / 10 > 300
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_mix_of_priorities_timeouts_and_sizes_makes_a_request_late(seed):
+    generator = np.random.default_rng(seed)
+    arrivals_s, tasks = draw_arrivals((200, 100, 60), 5, clump_size=1 + seed % 3, seed=seed)
+    timeouts_s = generator.choice([0.03, 0.06, 0.1, DEADLINE_S], len(tasks)).tolist()
+    row_counts = generator.choice([1, 1, 1, 6], len(tasks)).tolist()
+    priorities = {(task,): int(generator.integers(1, 6)) for task in range(3)}
+    outcomes = simulate_box(arrivals_s, tasks, row_counts, timeouts_s, priorities=priorities)
+    assert np.isfinite(outcomes.latencies_s).sum() > 300
+    assert not np.any(outcomes.latencies_s > timeouts_s)
