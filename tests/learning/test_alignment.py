@@ -1,5 +1,7 @@
 """Learning a drift without labels, from a box's frames to the committed variant."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -131,6 +133,19 @@ def test_one_label_on_each_box_continues_from_the_variant():
     assert len(fleet.run_round([1, 1, 1]).counted) == 3
     assert fleet.base.weights[1][scales.GAIN].any()
     assert fleet.measure_error(1) < error + 0.01
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_few_labels_replace_the_statistics_only_if_the_answers_were_wrong(is_wrong):
+    """After a false alarm, the statistics of a dozen frames would harm a clean camera."""
+    fleet, examples = Fleet(1), list_examples(create_frames(12, 3))
+    (learner,) = fleet.learners
+    learner.start_round(fleet.base.weights[STABLE], 1, STABLE)
+    learner.set_focus(ALARM)
+    learner.add_examples(dataclasses.replace(examples, is_wrong=examples.is_wrong & is_wrong), 1.0)
+    while step := learner.plan_step(1.0):
+        learner.run_step(step)
+    assert (inspect_update(fleet.model, learner.build_update()).statistics_norm > 0) == is_wrong
 
 
 def test_many_labels_overrule_alignment_on_every_box():

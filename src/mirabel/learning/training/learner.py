@@ -33,6 +33,8 @@ _DRIFT_PRIORITY = 3.0
 _DRIFT_EXAMPLE_COUNT = 40
 # In a drift of the inputs, fewer labelled frames give worse statistics than alignment does.
 _STATISTICS_FRAME_COUNT_MIN = 64
+# With no alignment, so few help only a model that errs this often; the alarm may be false.
+_STATISTICS_ERROR_RATE_MIN = 0.3
 # Of the optimiser's step, for a full batch with frozen statistics. A smaller batch gets its share.
 _FROZEN_STEP_FRACTION = 0.1
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
@@ -331,7 +333,9 @@ class LocalLearner:
         if self._aligner is None or state.has_batch_statistics:
             return "labels"
         frame_count_min = 0 if self._is_stable else self._settings.scales.batch_size // 2
-        if self._drifted_cameras and (state.estimate or not self._is_stable):
+        counts, wrong_counts = self._unused_labels.count_by_task(len(self._unused_labels))
+        is_mostly_right = sum(wrong_counts) < _STATISTICS_ERROR_RATE_MIN * sum(counts)
+        if self._drifted_cameras and (state.estimate or not self._is_stable or is_mostly_right):
             frame_count_min = _STATISTICS_FRAME_COUNT_MIN
         return "frozen" if self._store.count_frames(slots) < frame_count_min else "labels"
 
