@@ -54,7 +54,8 @@ The figures are bad answers of the perceptron, on 20 simulated boxes and seed 1.
 | An early commit at every input alarm | `boot_at_night` went from 10.2 to 10.5%: its short rounds had too few labels. Now only scales start one |
 | Judge every window by its mean | `dusk` mixes day and night frames. Alarms came and went every few seconds and outdated the labels: 23 to 29%, for 19.5%. We first blamed a deepening drift, and then three drifts on one box. Leaving mixed cameras to labels gave 19.3% |
 | Drop a label that is nearer to other conditions by 8 squared units | It dropped 2% of a drift's labels, and the first variant of a small model erred 25% for 19%. With 16 it is 19% |
-| Add every view below the alarm to the camera's history | On `video.py`, a night at 0.9 of a fixed view's limit became normal, and none of ten boxes found its variant the next night. Now a jump from the history is left out |
+| Add every view below the alarm to the camera's history | On `video.py`, a night at 0.9 of a fixed view's limit became normal, and none of ten boxes found its variant the next night. With jumps left out of the history, eight did within 10 s; 0.4.0's rule found ten |
+| Believe an alarm against the gate alone | A clean camera's small JPEG frames were unlike the gate's tensors, so its box founded a private variant, and erred 16 to 35% for under 15%. Now 16 labels with no loss make that view the camera's history |
 | One tight radius for founders | A class mix put the third of three boxes on a private variant: 34% wrong for 19%. Now a group of one or two joins a near one |
 
 ## Results

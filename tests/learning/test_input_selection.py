@@ -165,6 +165,17 @@ def test_steady_camera_of_a_whole_model_is_analysed_rarely(trains_scales, expect
     assert monitor.add_frames.call_count == pytest.approx(expected_count, abs=4)
 
 
+@pytest.mark.parametrize(("error_rate", "is_alarmed"), [(0.1, False), (0.6, True)])
+def test_labels_decide_whether_a_first_view_unlike_the_gate_s_is_a_drift(error_rate, is_alarmed):
+    box = Box(tasks=(0,) * 8)
+    box.cameras = (0,)
+    box.run(4, [error_rate], FOG)
+    assert bool(box.selector.get_focus().drifted_cameras) == is_alarmed
+    box.tasks = ()
+    box.run(3, [], NIGHT)
+    assert box.selector.get_focus().drifted_cameras
+
+
 def test_labels_revoke_a_variant_that_the_inputs_match():
     box = Box(replace(create_offer(1, brightness=NIGHT), error_rates=()), tasks=(0,) * 2)
     assert box.run(3, [0.4, 0.9], NIGHT) == 1

@@ -27,6 +27,7 @@ _STAYING_RADIUS_FACTOR = 1.3
 # If the drift has only deepened gradually, it need only be nearer.
 _NEARER_RATIO_MAX = 0.6
 _HISTORY_VIEW_COUNT_MAX = 2000
+_NORMAL_LABEL_COUNT_MIN = 16
 
 
 @dataclass(slots=True)
@@ -42,6 +43,8 @@ class Camera:
     matched_onset_s: float = math.nan  # of the last drift that its variant was for
     history: Array | None = None  # the mean statistics of its normal views
     history_count: int = 0
+    label_count: int = 0  # these two are of the view that it had before any history
+    wrong_count: int = 0
     # By model: the statistics for which labels chose it. They replace a variant's signature.
     overrides: dict[int, Array] = field(default_factory=dict)
 
@@ -150,6 +153,23 @@ class InputMatcher:
         is_alarming = self.has_gate_reference and view.has_motion
         camera.is_unmatched = camera.is_drifted and not is_matched and is_alarming
         return match
+
+    def judge_first_view(
+        self, camera: Camera, statistics: Array, is_wrong: Array, error_rate_max: float
+    ) -> None:
+        """Make the view of a camera with no history normal, if the stable model answers it well.
+
+        Compression or another lens also sets frames apart from the gate's.
+        """
+        if (view := camera.view) is None or self.space is None:
+            return
+        projections = self.space.locate_statistics(statistics) @ view.position
+        is_of_view = 2 * projections > view.position @ view.position
+        camera.label_count += int(is_of_view.sum())
+        camera.wrong_count += int(is_wrong[is_of_view].sum())
+        is_correct = camera.wrong_count <= error_rate_max * camera.label_count
+        if is_correct and camera.label_count >= _NORMAL_LABEL_COUNT_MIN:
+            camera.history, camera.history_count = view.statistics, 1
 
     def overrule_camera(self, camera: Camera, model: int) -> None:
         """Record that labels chose `model` for the camera's present inputs."""

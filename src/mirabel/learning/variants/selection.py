@@ -203,13 +203,21 @@ class VariantSelector:
             len(examples) >= _CORRECT_LABEL_COUNT_MIN
             and examples.is_wrong.mean() < _CORRECT_ERROR_RATE_MAX
         )
-        if is_correct and self._late.statistics is None:
+        new_cameras = [key for key, x in self._cameras.items() if x.view and x.history is None]
+        if is_correct and self._late.statistics is None and not new_cameras:
             self._late.count_labels(0, len(examples), now_s)
         elif space := self.inputs.label_space:
             present = [item.view.position for item in self._cameras.values() if item.view]
             known = list(self.inputs.positions.values())
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
             is_late = self._late.add_labels(space, statistics, tasks, present, known, now_s)
+            for key in new_cameras:
+                own = self._list_camera_tasks(key)
+                rows = np.isin(tasks, [*own]) & (examples.variants == STABLE) & ~is_late
+                if rows.any():
+                    rate = self.alarms.predict_stable_error(own) + _STABLE_EXCESS_MAX
+                    outcomes = (statistics[rows], examples.is_wrong[rows])
+                    self.inputs.judge_first_view(self._cameras[key], *outcomes, rate)
             examples = examples.select_rows(~is_late)
         self.alarms.observe_labels(examples, self.task_indices, self.stable_task_indices, now_s)
         drifted = self.task_indices.union(self._list_alarmed_tasks())
