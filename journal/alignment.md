@@ -89,4 +89,12 @@ aligned updates now have no weight there. And three aligned boxes would have mad
 
 In the first run, two of six boxes had a variant after 8 s, and the others after 60 s. Four had sent an empty checkpoint while their first batch was running.
 The agent also planned each upload for 2 MB, the size of a whole model's, and so stopped the trainer a third of the way through each short round.
-The first alignment now continues past the stop. A pass of 32 frames takes about 0.25 s of a busy Xeon core.
+The first alignment now continues past the stop, and in the next run all six served one variant after 10 s. A pass of 32 frames takes about 0.25 s of a busy Xeon core.
+
+A test's clean camera then alarmed at its boot. With no alignment, its ten labelled frames gave the statistics of a private variant, and its count went from 7% wrong to 35%.
+Under 64 frames, a box now replaces the statistics only if over 30% of its labels show a wrong answer. That limit was not tuned.
+
+## What is left
+
+On the held-out drifts, alignment gains 2.4 points over the augmented model, and labels 9.1. Overexposure loses 2.4 while its confidence rises. We did not move the check's limit
+for it, since it was held out. Covariances and self-training are the next candidates for gain, and neither is a better check.
