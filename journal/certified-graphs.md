@@ -96,7 +96,21 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
   histories, exactly. Comparing attributes instead would refuse caches, and maps that are stored for plotting.
 - `len(x)` must return an integer, which fixes the row count of a capture. Such a module trains under `vmap`.
 - TorchScript modules and operators outside the list lose INT8.
-- ONNX Runtime's maximum over an axis can ignore a NaN that PyTorch's returns.
 - A backbone in NumPy cannot be captured, so it keeps its probes.
 - A server still imports PyTorch, to compare each version with the module. `runtime/certificates.py` runs a stored
   graph without it.
+
+## NaN
+
+A probe put one NaN at each of 192 positions, before each of 37 functions. ONNX Runtime's `ReduceMax`, `ReduceMin` and `MaxPool` dropped 75 to 100% of them,
+and so did masked attention, through its maximum. Activations, normalisations and fused convolutions kept all. Rounding to INT8 turns NaN and infinity into numbers.
+
+`runtime/onnx_nans.py` rewrites a graph when its session is built, after INT8 has chosen its values. So stored graphs are covered, and no range changes its name.
+It checks only what follows a root, logarithm, power, division by a row's values or infinite constant. ResNet-18, MobileNetV3, EfficientNet-B0, ViT-tiny and
+ConvNeXt get no node, in either precision. ConvNeXt V2 in INT8 goes from 539 nodes to 590; its speed was not measured. The pass takes 0.4 to 11 ms of CPU time a session.
+
+| Option | Why not |
+| --- | --- |
+| Check every maximum and every rounding | Not built. It would also catch an overflow, but every network would pay, and a second reader of a layer's output prevents its fusion into an integer kernel |
+| Refuse a row at the source of its NaN | `where(x > 0, x.log(), 0)` discards it. Only INT8 refuses the whole row, since it has no value for NaN |
+| Return NaN for a fully masked `MultiheadAttention` | PyTorch does so only in its fused kernel for inference. With gradients, or without `batch_first`, it computes what the graph does |

@@ -8,6 +8,7 @@ import numpy as np
 import onnx
 
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.runtime.onnx_nans import propagate_nans
 
 # Unless this is set, importing the runtime starts a thread that sends usage events to Microsoft.
 os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
@@ -58,6 +59,7 @@ class OnnxSession:
         # The tensors are passed by reference: protobuf would copy them while it holds the GIL.
         proto = onnx.ModelProto()
         proto.CopyFrom(graph)
+        propagate_nans(proto.graph)
         arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
         # The runtime copies an initialiser, and reads an input in place.
         self._constant_inputs = {} if is_optimized else arrays
