@@ -241,6 +241,29 @@ def test_box_announces_an_update_while_it_has_labels_or_an_undecided_update(mach
     assert machine.get_announced_round(0) == UPLOAD.round
 
 
+def test_box_withdraws_its_announcement_while_its_trainer_is_late(machine):
+    machine.handle_timer(110.0)
+    assert machine.get_announced_round(1) == UPLOAD.round
+    machine.finish_recovery(KEY, None, 110.0)
+    assert machine.get_announced_round(1) == 0
+    machine.accept_checkpoint(create_checkpoint(), 119.0)
+    assert machine.get_announced_round(1) == UPLOAD.round
+
+
+def test_box_announces_nothing_for_a_round_that_ended_before_it_heard_of_it(machine):
+    machine.accept_directive(create_directive(-1.0, 6), 241.0)
+    assert machine.get_announced_round(1) == 0
+
+
+@pytest.mark.parametrize("outcome", [UploadOutcome.ACCEPTED, UploadOutcome.UNREACHABLE])
+def test_box_awaits_a_directive_throughout_a_long_outage(machine, outcome):
+    start_upload(machine)
+    if outcome is UploadOutcome.UNREACHABLE:
+        machine.handle_timer(machine.wake_time_s)
+    machine.finish_upload(UPLOAD, outcome, 1.0)
+    assert [machine.is_awaiting_directive(time_s) for time_s in (119, 150, 999)] == [0, 1, 1]
+
+
 def test_accepted_update_that_the_commit_omits_is_late_and_keeps_its_labels(machine):
     start_upload(machine)
     machine.finish_store(UPLOAD, end_position=7)

@@ -7,22 +7,14 @@ from mirabel.wire.client import Upload
 from tests.support.waiting import wait_until_async
 
 
-@pytest.mark.parametrize(
-    ("was_refused", "now_s", "expected"),
-    [(False, 1000, True), (False, 1239, True), (False, 1240, False), (True, 1000, False)],
-)
-def test_restarted_agent_awaits_a_directive_for_a_limited_time(was_refused, now_s, expected):
-    machine = RoundMachine(120.0, None, Upload(5, "box", 1, "digest", b"1"), was_refused, 1000.0)
-    assert machine.is_awaiting_directive(now_s) == expected
-
-
-def test_agent_that_restarts_70_s_before_the_end_awaits_a_directive_55_s_after_it():
-    upload = Upload(5, "box", 1, "digest", b"1")
-    assert RoundMachine(120.0, None, upload, agent_start_time_s=-70.0).is_awaiting_directive(55.0)
+@pytest.mark.parametrize("now_s", [55.0, 1000.0])
+@pytest.mark.parametrize("was_refused", [False, True])
+def test_restarted_agent_awaits_a_directive_unless_its_update_was_refused(was_refused, now_s):
+    machine = RoundMachine(120.0, None, Upload(5, "box", 1, "digest", b"1"), was_refused)
+    assert machine.is_awaiting_directive(now_s) != was_refused
 
 
 async def test_restarted_agent_does_not_wait_for_a_routine_report(box, fleet, monkeypatch):
-    monkeypatch.setattr("mirabel.box.agent.round_machine.get_wait_limit_s", lambda _: 60.0)
     monkeypatch.setattr("mirabel.box.agent.reporter.ReportPlanner.is_report_due", lambda *_: False)
     monkeypatch.setattr("mirabel.box.agent.reporter.PollPlanner.record_failure", lambda *_: None)
     clients, create_client = [], box.create_client

@@ -169,7 +169,6 @@ async def test_restarted_agent_continues_the_report_sequence(box, fleet):
 
 async def test_suspended_upload_does_not_wait_for_a_routine_report(box, fleet, monkeypatch, caplog):
     caplog.set_level("INFO")
-    monkeypatch.setattr("mirabel.box.agent.round_machine.get_wait_limit_s", lambda _: 60.0)
     monkeypatch.setattr("mirabel.box.agent.reporter.ReportPlanner.is_report_due", lambda *_: False)
     monkeypatch.setattr("mirabel.box.agent.reporter.PollPlanner.record_failure", lambda *_: None)
     fleet.accepts_uploads, healthy_mode = False, fleet.replicas[0].mode

@@ -31,7 +31,6 @@ from mirabel.scheduling.upload_timing import (
     UploadPlanner,
     UploadSchedule,
     get_grace_s,
-    get_wait_limit_s,
     scale_to_period,
 )
 from mirabel.wire.boxes import Directive, UploadStatus
@@ -127,7 +126,6 @@ class RoundMachine:
         models: ModelPlanner,
         stored: Upload | None,
         was_refused: bool = False,
-        agent_start_time_s: float = -math.inf,
         *,
         used_position: int = 0,
         stored_end_position: int = 0,
@@ -138,7 +136,6 @@ class RoundMachine:
         `update_bytes` is the expected size of an update, unless the model trains scales.
         """
         self._round_period_s = round_period_s
-        self._agent_start_time_s = agent_start_time_s
         self._models = models
         self._planner = UploadPlanner(round_period_s)
         self.used_position = used_position
@@ -164,23 +161,27 @@ class RoundMachine:
         return self._is_shortened and bool(self._models.selector.alarms.list_tasks())
 
     def is_awaiting_directive(self, now_s: float) -> bool:
-        """Whether a directive could still resume a suspended upload after the round's end."""
+        """Whether a directive could still resume a suspended upload after the round's end.
+
+        A round stays open throughout an outage of the quorum, so this has no time limit.
+        """
         if self._phase not in (_Phase.SUSPENDED, _Phase.ACCEPTED):
             return False
-        limit_s = get_wait_limit_s(self._round_period_s)
-        if self._directive is None:  # the round ends at most one period after the agent's start
-            return now_s - self._agent_start_time_s < self._round_period_s + limit_s
+        if self._directive is None:
+            return True
         # After an accepted upload, the usual poll hears of the commit unless there is an outage.
         delay_s = get_report_interval_s(self._round_period_s) * (self._phase is _Phase.ACCEPTED)
         silence_s = now_s - max(self._end_time_s, self._heard_time_s if delay_s else -math.inf)
-        is_open = now_s - self._end_time_s < limit_s and not self._directive.frozen
-        return is_open and silence_s > delay_s
+        return not self._directive.frozen and silence_s > delay_s
 
     def get_announced_round(self, log_end_position: int) -> int:
         """Return the round that the box expects to send an update for, or 0."""
         if self._phase is _Phase.TRAINING:
             will_upload = log_end_position > self.used_position and not self._models.is_on_canary
-            return self.key.round if will_upload else 0
+            # A result, such as `trainer_late`, means that the upload was due and had no update.
+            is_late = self.last_result.round == self.key.round
+            is_late |= self._heard_time_s > self._end_time_s
+            return self.key.round if will_upload and not is_late else 0
         return 0 if self._phase is _Phase.FINISHED else self.key.round
 
     def is_stale(self, directive: Directive) -> bool:

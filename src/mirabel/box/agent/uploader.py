@@ -74,7 +74,6 @@ class Uploader:
             models,
             stored,
             was_refused,
-            time.monotonic(),
             used_position=pack_position(labels.start),
             stored_end_position=pack_position(labels.end),
             update_bytes=int(
