@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import math
 
 import pytest
 
+from mirabel.coordinator import main
 from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.node import Node
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from mirabel.wire.client import RefusedError, UnavailableError
@@ -58,6 +61,17 @@ async def test_restarted_replica_gets_the_updates_from_its_peers_and_not_from_bo
         await restarted.stop()
         await restarted.start()
         await wait_until_async(is_held)
+
+
+@pytest.mark.cluster
+async def test_return_of_a_replica_makes_no_closer_wait_for_a_failover(tmp_path, monkeypatch):
+    nodes = []
+    monkeypatch.setattr(main, "Node", lambda config: nodes.append(Node(config)) or nodes[-1])
+    async with run_embedded_replicas(tmp_path, 3) as (*_, restarted):
+        await restarted.stop()
+        await restarted.start()
+        nodes[-1].get_progress()  # it observes its own return
+        assert nodes[-1].create_heartbeat().uploads.failure_age_s == math.inf
 
 
 @pytest.mark.parametrize("box_count", [1, 4])

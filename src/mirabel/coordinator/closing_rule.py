@@ -37,14 +37,15 @@ class UploadActivity(Message, frozen=True, kw_only=True):
     started_box_ids: tuple[str, ...] = ()  # not held yet; listed only near the round's end
     has_queue: bool = False  # uploads wait for the replicas, perhaps of boxes that it cannot name
     idle_s: float = math.inf  # since any upload last made progress
-    failure_age_s: float = math.inf  # since it saw a replica or a worker fail, or an outage end
+    failure_age_s: float = math.inf  # since it saw a replica or a worker fail
 
 
 class RoundProgress(NamedTuple):
     expected: Mapping[str, Hashable]  # each box's model
     held_box_ids: Collection[str]
     activities: Collection[UploadActivity]  # of the replicas that accept uploads
-    get_silence_s: Callable[[str], float]  # of a box, while this replica could have heard it
+    get_silence_s: Callable[[str], float]  # since a box's last report
+    return_age_s: float  # since this replica's own outage or pause ended
     is_early: bool = False
 
 
@@ -98,6 +99,7 @@ class ClosingRule:
         failure_age_s = min((item.failure_age_s for item in activities), default=0.0)
         if all(progress.get_silence_s(key) > self._silence_max_s for key in missing_ids):
             failure_age_s = math.inf
+        failure_age_s = min(failure_age_s, progress.return_age_s)
         if has_queue or failure_age_s < RESEND_DURATION_S:
             self._grace_end_s = math.inf
         elif missing.total() <= MISSING_COUNT_MAX or all(

@@ -169,12 +169,14 @@ class Node:
         }
         activities = [item.uploads for item in heartbeats.values()]
         held_ids = self.replica.uploads.get_uploads(round_number).keys()
-        return RoundProgress(expected, held_ids, activities, self._get_silence_s, is_early)
+        return_age_s = asyncio.get_running_loop().time() - self._returned_at
+        return RoundProgress(
+            expected, held_ids, activities, self._get_silence_s, return_age_s, is_early
+        )
 
     def _get_silence_s(self, box_id: str) -> float:
         record = self.monitor.telemetry.boxes.get(box_id)
-        age_s = self.monitor.clock() - record.received_s if record else 0.0
-        return min(age_s, asyncio.get_running_loop().time() - self._returned_at)
+        return self.monitor.clock() - record.received_s if record else 0.0
 
     def _record_failure(self) -> None:
         self._failed_at = asyncio.get_running_loop().time()
@@ -190,10 +192,10 @@ class Node:
         latest |= {key: item for key, item in self.collect_heartbeats().items() if item}
         accepting = {key: item for key, item in latest.items() if accepts_uploads(item)}
         was_paused = now - self._observed_at > PAUSE_DURATION_MAX_S
-        has_returned = own_id in accepting and (was_paused or own_id not in self._accepting_ids)
-        if has_returned or own_id not in accepting:
+        # No heartbeat carries this: a replica's return moves no box of a closer that had a quorum.
+        if was_paused or own_id not in self._accepting_ids & accepting.keys():
             self._returned_at = now
-        if has_returned or self._accepting_ids - accepting.keys():
+        if self._accepting_ids - accepting.keys():
             self._record_failure()
             if own_id in accepting:
                 accepting[own_id] = self.create_heartbeat()
