@@ -59,7 +59,7 @@ Sending each update only to the closer and its successor would need 2.3 copies, 
 - **Any failure excuses every missing box.** With a follower that paused for 3 s of every 10, and one of 8 real boxes switched off, a 60 s round committed 60.1 s late (0.4.0: 31.8 s). A failure now excuses only a box that has reported within one interval and one failover.
 - **An announcement that lasts.** A box with a late trainer kept announcing, and so was waited for after a crash. It now withdraws when its upload is due.
 - **A replica's return as a failure.** A restarted replica told its peers so, although no box moves then. The demo's round waited 8.5 s for its paused boxes. Only a closer's own return counts now.
-- **A box's own limit on an outage.** Boxes stopped their fast retries 120 s after the round's end, but the round waits for a quorum without limit. When two of three replicas returned after 150 s, 4 of 8 real boxes were still in a 16 s timeout on the third, and were late.
+- **A box's own limit on an outage.** Boxes stopped their fast retries 120 s after the round's end, but the round waits for a quorum without limit. When two of three replicas returned after 150 s, 4 of 8 real boxes were still in a 16 s timeout on the third, and were late. With fast retries 2 still were: they took the round for overdue, and left the replica that had just answered.
 - **Weights.** Boxes are counted, not weighted: an update's weight is known only once it is trained.
 
 ## Testing

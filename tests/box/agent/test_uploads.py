@@ -129,6 +129,21 @@ async def test_box_leaves_a_replica_only_when_its_round_outlasts_every_grace(
     assert sum("/v1/reports" in replica.paths for replica in fleet.replicas) == replica_count
 
 
+async def test_box_stays_with_the_replica_that_ends_a_long_outage(box, fleet, monkeypatch, caplog):
+    caplog.set_level("INFO")
+    monkeypatch.setattr("mirabel.box.agent.reporter.get_wait_limit_s", lambda _: 60.0)
+    await box.boot()
+    fleet.set_mode("unavailable")
+    await wait_until_async(lambda: "report_failed" in caplog.messages)
+    fleet.set_remaining_s(-100)
+    fleet.set_mode("healthy")
+    await wait_until_async(lambda: "report_recovered" in caplog.messages)
+    for replica in fleet.replicas:
+        replica.paths.clear()
+    await box.wait_for_requests("/v1/reports", 3)
+    assert sum("/v1/reports" in replica.paths for replica in fleet.replicas) == 1
+
+
 async def test_box_announces_its_update_and_sends_it_again_whenever_it_is_lost(box, fleet):
     await box.boot()
     await box.send_checkpoint(b"update")

@@ -55,6 +55,7 @@ class Reporter:
         self._live_counts = LiveCountLedger(state.live_counters, state.live_count_ledger)
         self._signal = Signal()
         self._failures = FailureLog("report")
+        self._failed_time_s = -math.inf
         self._reported_round = 0  # `upload_round` of the last report
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
@@ -89,7 +90,8 @@ class Reporter:
             directive = await client.send_report(report)
         except UnavailableError as error:
             self._failures.record_failure(error)
-            self._polls.record_failure(time.monotonic())
+            self._failed_time_s = time.monotonic()
+            self._polls.record_failure(self._failed_time_s)
             return
         except RefusedError as error:
             self._failures.record_failure(error)
@@ -102,7 +104,9 @@ class Reporter:
         self._failures.record_success()
         is_current = self._on_directive(directive)
         remaining_s = math.inf if directive.frozen else directive.remaining_s
-        if not is_current or remaining_s < -self._overdue_s:
+        # An outage does not count towards a round's wait, so it makes no round overdue.
+        delay_s = min(-remaining_s, time.monotonic() - self._failed_time_s)
+        if not is_current or delay_s > self._overdue_s:
             # The replica may be cut off from the others.
             client.fail_over_from(client.current_url)
         else:
