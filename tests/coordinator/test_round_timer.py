@@ -255,6 +255,12 @@ def test_a_failure_delays_no_round_that_has_every_update(silence_s):
     assert measure_close_delay_s(b=uploads) < 0.1
 
 
+@pytest.mark.parametrize(("reported_s", "expected_s"), [(-13, 0), (-14.5, 1), (math.inf, 1)])
+def test_failure_does_not_excuse_a_silence_that_began_after_it(reported_s, expected_s):
+    missing = ScheduledUploads([math.inf], math.inf, worker_failure_s=-14, reported_s=reported_s)
+    assert measure_close_delay_s(b=missing) == approximate(expected_s)
+
+
 def test_an_election_drops_no_upload():
     uploads = ScheduledUploads(np.linspace(5.5, 7, 150), -1)
     assert measure_close_delay_s(a=uploads, election_s=(-1, 3)) == approximate(7)

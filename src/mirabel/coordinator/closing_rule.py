@@ -46,6 +46,7 @@ class RoundProgress(NamedTuple):
     activities: Collection[UploadActivity]  # of the replicas that accept uploads
     get_silence_s: Callable[[str], float]  # since a box's last report
     return_age_s: float  # since this replica's own outage or pause ended
+    has_every_replica: bool  # `activities` does, so no upload is unseen
     is_early: bool = False
 
 
@@ -73,8 +74,7 @@ class ClosingRule:
         # Paced uploads end this long before the round does, so a dropout delays nothing.
         margin_s = max(get_failover_s(round_period_s), STALL_TIMEOUT_MIN_S)
         self._stall_timeout_s = min(margin_s, self._grace_s)
-        # A box that is silent for longer is offline, and does not fail over.
-        self._silence_max_s = get_report_interval_s(round_period_s) + FAILOVER_DURATION_S
+        self._report_interval_s = get_report_interval_s(round_period_s)
         self._grace_end_s = math.inf
         self._missing_fraction_max = MISSING_FRACTION_MAX
 
@@ -96,10 +96,7 @@ class ClosingRule:
             self._missing_fraction_max,
             LATER_MISSING_FRACTION_MAX,
         )
-        failure_age_s = min((item.failure_age_s for item in activities), default=0.0)
-        if all(progress.get_silence_s(key) > self._silence_max_s for key in missing_ids):
-            failure_age_s = math.inf
-        failure_age_s = min(failure_age_s, progress.return_age_s)
+        failure_age_s = self._get_failure_age_s(progress, missing_ids)
         if has_queue or failure_age_s < RESEND_DURATION_S:
             self._grace_end_s = math.inf
         elif missing.total() <= MISSING_COUNT_MAX or all(
@@ -110,3 +107,17 @@ class ClosingRule:
             failure_age_s >= FAILOVER_DURATION_S
             and all(item.idle_s >= self._stall_timeout_s for item in activities)
         )
+
+    def _get_failure_age_s(self, progress: RoundProgress, missing_ids: Collection[str]) -> float:
+        """Return the age of the latest failure, or infinity if every missing box is offline."""
+        age_s = min([progress.return_age_s, *(item.failure_age_s for item in progress.activities)])
+        started_ids = {key for item in progress.activities for key in item.started_box_ids}
+
+        def is_offline(box_id: str) -> bool:
+            silence_s, interval_s = progress.get_silence_s(box_id), self._report_interval_s
+            # It has reported since the failure, so that does not explain its silence.
+            if silence_s < age_s and progress.has_every_replica and box_id not in started_ids:
+                return silence_s > interval_s + self._grace_s
+            return min(silence_s, progress.return_age_s) > interval_s + FAILOVER_DURATION_S
+
+        return math.inf if all(map(is_offline, missing_ids)) else age_s

@@ -171,7 +171,13 @@ class Node:
         held_ids = self.replica.uploads.get_uploads(round_number).keys()
         return_age_s = asyncio.get_running_loop().time() - self._returned_at
         return RoundProgress(
-            expected, held_ids, activities, self._get_silence_s, return_age_s, is_early
+            expected,
+            held_ids,
+            activities,
+            self._get_silence_s,
+            return_age_s,
+            has_every_replica=len(activities) > len(self.peers.states),
+            is_early=is_early,
         )
 
     def _get_silence_s(self, box_id: str) -> float:
