@@ -6,13 +6,21 @@ from collections import Counter
 import numpy as np
 from hypothesis import settings, strategies
 from hypothesis.stateful import RuleBasedStateMachine, rule
+from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.publishing import add_canary
 from mirabel.learning.exchange.sketches import SKETCH_BYTES, encode_sketch
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
-from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, STABLE, VariantTable
+from mirabel.learning.exchange.variants import (
+    COMMON_VARIANT_COUNT,
+    STABLE,
+    VARIANT_COUNT_MAX,
+    GateReference,
+    VariantTable,
+)
 from mirabel.learning.variants.lifecycle import RoundUpdates, advance_variants, route_updates
 from tests.support.learning import create_pointer
+from tests.support.selection import REFERENCE, create_signature
 
 BOX_IDS = [f"box-{index:02}" for index in range(18)]
 
@@ -22,15 +30,22 @@ def create_sketch(drift):
     return encode_sketch(np.random.default_rng(drift).standard_normal(SKETCH_BYTES))
 
 
-def create_summary(variant, drift, score):
+@functools.cache
+def create_summary(variant, drift, score, is_signed):
     record = TrainingRecord((50,), (20,), (1.0,), 50, 1, variant, (score,))
+    if is_signed:  # drift 4 has normal inputs
+        record = replace(record, signature=create_signature(30 * drift))
     return UpdateSummary(record, 1.0, create_sketch(drift) if score or variant else b"")
 
 
 class Lifecycle(RuleBasedStateMachine):
+    # Updates with no signature can take only the numbers that 0.4.0 knows.
+    is_signed, number_max = False, COMMON_VARIANT_COUNT
+
     def __init__(self):
         super().__init__()
-        self.table, self.version = VariantTable(), 1
+        self.reference = GateReference("", (), (), input_reference=REFERENCE)
+        self.table, self.version = VariantTable((), self.reference), 1
         # By model: the contributors of every step that is part of its weights.
         self.steps = {STABLE: []}
 
@@ -38,17 +53,22 @@ class Lifecycle(RuleBasedStateMachine):
         groups=strategies.lists(
             strategies.tuples(
                 strategies.integers(1, 4),  # its size
-                strategies.integers(0, COMMON_VARIANT_COUNT),  # the variant that it trained
+                strategies.integers(0, VARIANT_COUNT_MAX),  # the variant that it trained
                 strategies.integers(0, 9),  # its drift
                 strategies.sampled_from([20, 20, 8, 0]),  # its score
             ),
             max_size=9,
         ),
         zero_ids=strategies.sets(strategies.sampled_from(BOX_IDS), max_size=3),
-        refused=strategies.sets(strategies.integers(0, COMMON_VARIANT_COUNT), max_size=1),
+        refused=strategies.sets(strategies.integers(0, VARIANT_COUNT_MAX), max_size=1),
     )
     def close_round(self, groups, zero_ids, refused):
-        items = [create_summary(*group) for size, *group in groups for _ in range(size)]
+        count = self.number_max + 1
+        items = [
+            create_summary(variant % count, drift, score, self.is_signed)
+            for size, variant, drift, score in groups
+            for _ in range(size)
+        ]
         summaries = dict(zip(BOX_IDS, items, strict=False))
         updates = RoundUpdates(summaries, summaries.keys() - zero_ids)
         routes, rejected, _ = route_updates(self.table, self.version + 1, updates, can_fork=True)
@@ -60,8 +80,7 @@ class Lifecycle(RuleBasedStateMachine):
         canaries = {item.variant for item in self.table.variants if item.canary_tag}
         assert canaries.isdisjoint({*routes, *(route.parent for route in routes.values())})
         used = {summary.record.variant for summary in summaries.values()}
-        # These updates have no signature, so they can take only the numbers that 0.4.0 knows.
-        unused = set(range(1, COMMON_VARIANT_COUNT + 1)) - {*routes, *canaries, *used}
+        unused = set(range(1, count)) - {*routes, *canaries, *used}
         records = [summaries[key].record for key in rejected if rejected[key] == "no_free_variant"]
         if records and unused:
             # Only a public variant's last boxes, which evict no public one beside a private one.
@@ -74,22 +93,21 @@ class Lifecycle(RuleBasedStateMachine):
         routes = {number: route for number, route in routes.items() if number not in refused}
         previous_numbers = {item.variant for item in self.table.variants}
         entries = [route.entry for route in routes.values() if route.entry]
-        self.table = VariantTable(advance_variants(self.table.variants, entries))
+        self.table = VariantTable(advance_variants(self.table.variants, entries), self.reference)
         self.version += 1
         numbers = {item.variant for item in self.table.variants}
-        assert previous_numbers <= numbers <= set(range(1, COMMON_VARIANT_COUNT + 1))
+        assert previous_numbers <= numbers <= set(range(1, count))
         self.steps |= {
             number: [*self.steps[route.parent], set(route.box_ids) - zero_ids]
             for number, route in routes.items()
         }
         for box_id in BOX_IDS:
-            offered = create_pointer(self.table, self.version, box_id).variants
-            for number in (STABLE, *(item.variant for item in offered)):
+            for number in create_pointer(self.table, self.version, box_id).models:
                 for contributor_ids in self.steps[number]:
                     assert len(contributor_ids) not in (1, 2) or box_id in contributor_ids
 
     @rule(
-        variant=strategies.integers(1, COMMON_VARIANT_COUNT),
+        variant=strategies.integers(1, VARIANT_COUNT_MAX),
         sizes=strategies.lists(strategies.integers(1, 5), min_size=2, max_size=6),
         zero_ids=strategies.sets(strategies.sampled_from(BOX_IDS), max_size=3),
     )
@@ -107,7 +125,16 @@ class Lifecycle(RuleBasedStateMachine):
         self.version += 1_000_000
 
 
-TestLifecycle = Lifecycle.TestCase
-TestLifecycle.settings = settings(
+class SignedLifecycle(Lifecycle):
+    is_signed, number_max = True, VARIANT_COUNT_MAX
+
+    @rule(sizes=strategies.lists(strategies.integers(1, 3), min_size=6, max_size=10))
+    def found_many_variants(self, sizes):
+        groups = [(size, STABLE, drift, 20) for drift, size in enumerate(sizes)]
+        self.close_round(groups, set(), refused=())
+
+
+TestLifecycle, TestSignedLifecycle = Lifecycle.TestCase, SignedLifecycle.TestCase
+TestLifecycle.settings = TestSignedLifecycle.settings = settings(
     max_examples=40, stateful_step_count=12, deadline=None, derandomize=True
 )
