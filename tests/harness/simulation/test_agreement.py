@@ -7,8 +7,8 @@ from mirabel.harness.history.events import ComputeSample, read_events
 from mirabel.harness.results.summary import summarize_run
 from tests.support.commands import invoke_command, run_command
 
-DRIFTED = {"boxes": [0, 0.5], "task": "hot", "duration_s": 18}
-OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 18}
+DRIFTED = {"boxes": [0, 0.5], "task": "hot", "duration_s": 24}
+OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 24}
 
 
 def list_variants(manifest):
@@ -33,14 +33,16 @@ def test_simulator_agrees_with_a_real_cluster(write_scenario, tmp_path):
         DRIFTED | {"kind": "drift", "name": "tilt_left"},
         OVERLOADED | {"kind": "surge", "rate_per_s": 450},
         box_count=6,
-        duration_s=18,
-        round_period_s=6,  # with 4 s, milliseconds decide between a fifth and a sixth step
+        duration_s=24,
+        round_period_s=8,  # with 6 s, the first variant has ten steps, and its error varies by half
         coordinator_count=1,
         traffic={"label_fraction": 0.5, "label_delay_s": 0.2, "rate_per_s": 40},
     )
     directories = [tmp_path / "simulated", tmp_path / "real"]
-    invoke_command("simulate", path, "--output-dir", directories[0], "--workers", 1)
-    run_command("run", path, "--output-dir", directories[1])
+    # A box whose labels show no error sends zeros, which would leave its variant two contributors.
+    options = ("--policy", "dpp,variants.shares_small_steps=true")
+    invoke_command("simulate", path, *options, "--output-dir", directories[0], "--workers", 1)
+    run_command("run", path, *options, "--output-dir", directories[1])
 
     simulated, real = map(summarize_run, directories)
     assert real.offered == simulated.offered
