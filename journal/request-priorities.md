@@ -19,6 +19,13 @@ At first all lower routes left the same slack, and 68% of a light task's request
 The cost is smaller batches: the metered device answers 271/s where it answered about 310. At 8 ms a row, 60 ms hold only five rows,
 and Poisson arrivals miss 0.3%. Evicting admitted requests would need no slack, but would break the promise that they are answered.
 
+**Three priorities were inverted.** A request that was on time at the end of the queue, but left too little slack there for a higher
+priority, was refused and never overtook. Beside 600 requests/s of priority 3 and 30 of priority 1, a real metered server refused all 127
+requests of priority 2 with a timeout of 90 ms, and answered 998 of priority 3. Such a request now overtakes if the queue's last entry keeps
+the slack, and all 127 are answered. Only a light priority may: without that condition, a surge of priority 2 made priority 1 miss 2 to 3%
+in virtual time. A test of the device's share alone left 2%, and one of the lower priorities' work alone left 10% when both surged.
+A priority 2 with a short timeout that needs over half of the device can still lose to priority 3.
+
 A real metered server (`benchmarks/serving/priorities.py --surge-per-s 640`, 40 s, one run) answered 1,199 of 1,199 hazard frames within 60 ms,
 and 240 other requests/s with none late. Those frames are evenly spaced, and the timeout alone also served all of them, with 260 others/s.
 

@@ -68,3 +68,15 @@ def test_no_mix_of_priorities_timeouts_and_sizes_makes_a_request_late(seed):
     outcomes = simulate_box(arrivals_s, tasks, row_counts, timeouts_s, priorities=priorities)
     assert np.isfinite(outcomes.latencies_s).sum() > 300
     assert not np.any(outcomes.latencies_s > timeouts_s)
+
+
+@pytest.mark.parametrize("middle_timeout_s", [0.06, 0.075, 0.09, 0.12, DEADLINE_S])
+@pytest.mark.parametrize("rates_per_s", [(600, 30, 30), (30, 600, 30)])
+def test_surge_refuses_no_higher_priority_of_three(rates_per_s, middle_timeout_s):
+    arrivals_s, tasks = draw_arrivals(rates_per_s, 10)
+    timeouts_s = np.array([DEADLINE_S, middle_timeout_s, HAZARD_TIMEOUT_S])[tasks].tolist()
+    priorities = {(1,): 2, (HAZARD,): 1}
+    outcomes = simulate_box(arrivals_s, tasks, timeouts_s=timeouts_s, priorities=priorities)
+    assert not np.any(outcomes.latencies_s > timeouts_s)
+    for task in range(np.argmax(rates_per_s) + 1, 3):
+        assert outcomes.get_refused_fraction(tasks == task) < 0.02

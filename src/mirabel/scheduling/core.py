@@ -185,16 +185,18 @@ class ServingCore(Generic[R]):
                 reserve_s = self._compute_reserve(priority, finish_s - time_s, due_s - time_s)
         if now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
-        if finish_s > due_s:
+        lacks_reserve = is_urgent and finish_s + reserve_s > due_s
+        if finish_s > due_s or (lacks_reserve and self._priorities.is_light(priority)):
             may_overtake = is_urgent or not (reserve_s or arrivals.is_heavy(route))
             may_overtake = may_overtake and margin_factor < 1.0 and bool(batches)
             cameras = self.stable_cameras if self.reserves_second_pass else ()
-            if not (may_overtake and plan.try_overtake(entry, start_s, cameras)):
+            if may_overtake and plan.try_overtake(entry, start_s, cameras, reserve_s):
+                self.idle_until_s = -math.inf
+                arrivals.admitted_s[route] += work_s
+                arrivals.admitted_row_count += row_count
+                return None
+            if finish_s > due_s:
                 return self._refuse_rows("deadline", row_count, work_s, time_s)
-            self.idle_until_s = -math.inf
-            arrivals.admitted_s[route] += work_s
-            arrivals.admitted_row_count += row_count
-            return None
 
         slack_s = 0.0
         if time_s < self._reserved_until_s:

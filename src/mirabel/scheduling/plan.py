@@ -95,19 +95,23 @@ class Plan(Generic[R]):
         is_other_model = (camera in cameras) != (last.entries[0].camera in cameras)
         return is_other_model * self._latency.overhead_s
 
-    def try_overtake(self, new: Entry[R], start_s: float, cameras: tuple[int, ...]) -> bool:
+    def try_overtake(
+        self, new: Entry[R], start_s: float, cameras: tuple[int, ...], reserve_s: float
+    ) -> bool:
         """Divide the queue again with `new`, earliest due time first, if all stay on time.
 
+        The last entry must keep `reserve_s` of slack, for priorities above that of `new`.
         A second pass is reserved for `cameras`. Like a repair, this drops a reservation.
         """
         previous = self.batches.copy()
         entries = [entry for batch in previous for entry in batch.entries]
+        entries = sorted([*entries, new], key=lambda entry: entry.due_s)
         self.batches.clear()
-        for entry in sorted([*entries, new], key=lambda entry: entry.due_s):
+        for entry in entries:
             pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
             work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
             batch, finish_s = self.find_batch(entry.row_count, start_s + work_s, pass_s)
-            if finish_s > entry.due_s:
+            if finish_s + (reserve_s if entry is entries[-1] else 0.0) > entry.due_s:
                 self.batches[:] = previous
                 return False
             self.add_entry(entry, batch, entry.due_s, pass_s)

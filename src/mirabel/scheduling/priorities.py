@@ -11,6 +11,7 @@ _RATE_TIME_CONSTANT_S = 2.0
 # The reserve covers the expected number of requests, plus so many standard deviations of a Poisson
 # process, plus a fixed number.
 _DEVIATION_COUNT, _EXTRA_REQUEST_COUNT = 3.5, 2.0
+_LIGHT_FRACTION = 0.5
 
 
 @dataclass(slots=True)
@@ -80,6 +81,11 @@ class Priorities:
         levels = self._list_higher_levels(self._lowest_priority)
         timeouts_s = [min(level.timeout_s, level.configured_timeout_s) for level in levels]
         return min(timeouts_s, default=math.inf)
+
+    def is_light(self, priority: int) -> bool:
+        """Return whether `priority` lately had little work, beside lower ones and the device."""
+        lower_s = sum([level.work_s for other, level in self._levels.items() if other > priority])
+        return self._levels[priority].work_s < _LIGHT_FRACTION * min(lower_s, _RATE_TIME_CONSTANT_S)
 
     def has_higher_requests(self, priority: int, route: int) -> bool:
         return any(route in level.routes for level in self._list_higher_levels(priority))
