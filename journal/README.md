@@ -10,6 +10,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
 | A user's PyTorch model is served as it computes each row alone, in INT8 where that pays | [Certified graphs](certified-graphs.md), [the runtime](model-runtime.md), [INT8](int8-by-default.md) |
 | A drift gets its own variant, and an early commit | [Variants](variants.md), [checkpoints](variant-checkpoints.md), [early commits](early-commits.md) |
+| A camera's inputs find its drift and its variant, and boxes learn it without labels | [Signatures](input-signatures.md), [alignment](alignment.md), [augmentation](augmentation.md) |
 | A label names its frame by a token that is never issued twice | [Label tokens](label-tokens.md), [stored frames](stored-frames.md) |
 | Only a counted update uses up a label | [Label use](label-use.md) |
 | No box sees a step of fewer than three boxes, unless the operator says so | [Small steps](small-steps.md) |
@@ -32,6 +33,8 @@ Every entry follows, by subject.
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
+- [The common request's path](serving-common-path.md)
+- [Priorities and shorter deadlines](request-priorities.md)
 - [JPEG and PNG requests](encoded-images.md)
 - [Telling an operator a box's capacity](box-capacity.md)
 - [Serving ResNet-18 on one core](resnet-serving.md)
@@ -57,6 +60,9 @@ Every entry follows, by subject.
 - [Adaptation between commits](adaptation.md)
 - [A drift on boxes with few labels and idle compute](quiet-boxes.md)
 - [Early commits](early-commits.md)
+- [Augmenting version 1](augmentation.md)
+- [Learning a drift without labels](alignment.md)
+- [Inputs raise the alarm and choose the variant](input-signatures.md)
 - [Variants inside a version](variants.md)
 - [Which rules of variants to keep](variant-rules.md)
 - [Returning a variant to its checkpoint](variant-checkpoints.md)
