@@ -157,8 +157,8 @@ class BoxRoutes:
                 if (key := find_key(stored, digest)) is None:
                     continue
                 if variant != STABLE:
-                    offered = (await self._create_pointer(version, identity)).variants
-                    if all(item.variant != variant for item in offered):
+                    pointer = await self._create_pointer(version, identity)
+                    if variant not in pointer.models:
                         continue
                 if identity.role == "box" and await self._small_steps.is_file_withheld(
                     head, key, identity.name
