@@ -125,6 +125,20 @@ def test_camera_that_alternates_between_two_conditions_is_left_to_its_labels():
     assert box.run(10, [], NIGHT) == 1
 
 
+@pytest.mark.parametrize(("night_count", "expected"), [(3, 0), (13, 1)])
+def test_alternating_camera_beside_a_drifted_one_gets_the_model_of_most_of_its_scenes(
+    night_count, expected
+):
+    box = create_unlabelled_box(create_offer(1, brightness=NIGHT), cameras=(FRONT, REAR))
+    box.start_version(0, trains_scales=True)
+    box.cameras, is_night = (FRONT,), np.arange(16) * 5 % 16 < night_count
+    for brightness in [DAY] * 10 + [NIGHT] * 10:
+        frames = [draw_frames(box.generator, NIGHT if item else DAY, 1) for item in is_night]
+        box.selector.observe_frames(REAR, box.now_s + np.arange(16) / 16, np.concatenate(frames))
+        box.run(1, [], brightness)
+    assert [box.selector.get_camera_model(camera) for camera in (FRONT, REAR)] == [1, expected]
+
+
 def test_absent_camera_does_not_keep_the_others_from_their_variant():
     offers = (create_offer(1, brightness=NIGHT), create_offer(2, brightness=FOG))
     box = create_unlabelled_box(*offers, cameras=(FRONT, REAR))

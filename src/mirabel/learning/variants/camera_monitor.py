@@ -155,6 +155,13 @@ class CameraMonitor:
             motion > _MOTION_DIFFERENCE_MIN * thumbnails.std(),
         )
 
+    def is_mostly_normal(self, space: SignatureSpace, position: Array) -> bool:
+        """Return whether most scenes are nearer to the gate's frames than to `position`."""
+        if not self._statistics:
+            return False
+        projections = space.locate_statistics(np.array(self._statistics)) @ position
+        return bool(2 * np.median(projections) < position @ position)
+
     def _get_timeout_s(self) -> float:
         return max(FAULT_TIMEOUT_S, _ABSENT_GAP_COUNT * self._gap_s)
 

@@ -287,6 +287,7 @@ class VariantSelector:
         }
         if self._requested is None and any(models[key] != item for key, item in matches.items()):
             self._follow_matches(matches, now_s)
+        self._assign_cameras_without_view()
         # Only the drift of the model that the box trains can be learned.
         unmatched = [
             camera
@@ -323,6 +324,19 @@ class VariantSelector:
             tasks |= self.task_indices - self._collect_tasks(matches)
         if (variant, tasks) != (self.variant, self.task_indices):
             self._request_switch(Switch(variant, tasks, "inputs"), now_s)
+
+    def _assign_cameras_without_view(self) -> None:
+        """A mixed or new camera follows another camera's drift only if most of its scenes do.
+
+        A whole model's variant hardly harms normal frames, so only scales need this.
+        """
+        space, position = self.inputs.space, self.inputs.positions.get(self.variant)
+        if space is None or position is None or self.inputs.follows_drifts:
+            return
+        if self._list_confirmed_cameras():
+            monitors = {key: x.monitor for key, x in self._cameras.items() if x.view is None}
+            clean = {key for key, x in monitors.items() if x.is_mostly_normal(space, position)}
+            self._clean_cameras = self._clean_cameras.difference(monitors).union(clean)
 
     def _review_late_labels(self, now_s: float) -> None:
         """A box with no drift of its own trains the model that its late labels are for."""
