@@ -58,6 +58,11 @@ The figures are bad answers of the perceptron, on 20 simulated boxes and seed 1.
 | Believe an alarm against the gate alone | A clean camera's small JPEG frames were unlike the gate's tensors, so its box founded a private variant, and erred 16 to 35% for under 15%. Now 16 labels with no loss make that view the camera's history |
 | One tight radius for founders | A class mix put the third of three boxes on a private variant: 34% wrong for 19%. Now a group of one or two joins a near one |
 
+Two faults showed only on real boxes with ResNet-18. The download checked only the offers of variants 1 to 4, so from the fifth drift on a box
+got 404, its alarm ended and it stayed on the stable model (56% wrong on interlacing, and 25% with the variant). The simulator has no such check.
+And an alternating camera has no view, so it took the variant of another camera: with 85% clean frames it erred 45 to 48%, against 19%.
+It now gets the model that most of its scenes are nearer to.
+
 ## Results
 
 Bad answers of the perceptron in per cent, on 20 simulated boxes and seeds 31 and 32, which nothing was tuned on. The mean of the 22 pairs
