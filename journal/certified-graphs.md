@@ -102,7 +102,7 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
 
 ## NaN
 
-A probe put one NaN at each of 192 positions, before each of 37 functions. ONNX Runtime's `ReduceMax`, `ReduceMin` and `MaxPool` dropped 75 to 100% of them,
+A probe put one NaN at each of 192 positions, before each of 41 functions. ONNX Runtime's `ReduceMax`, `ReduceMin` and `MaxPool` dropped 75 to 100% of them,
 and so did masked attention, through its maximum. Activations, normalisations and fused convolutions kept all. Rounding to INT8 turns NaN and infinity into numbers.
 
 `runtime/onnx_nans.py` rewrites a graph when its session is built, after INT8 has chosen its values. So stored graphs are covered, and no range changes its name.
