@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.plan import Entry, Plan
 from mirabel.scheduling.settings import TaskServingSettings
 from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
 
@@ -80,3 +82,29 @@ def test_surge_refuses_no_higher_priority_of_three(rates_per_s, middle_timeout_s
     assert not np.any(outcomes.latencies_s > timeouts_s)
     for task in range(np.argmax(rates_per_s) + 1, 3):
         assert outcomes.get_refused_fraction(tasks == task) < 0.02
+
+
+def create_plan(*entries):
+    """Each entry is a name, a due time in ms and whether it is pipelined. A row takes 10 ms."""
+    plan = Plan(LatencyModel(0.0, 0.01), batch_rows_max=1)
+    for entry in entries:
+        plan.add_entry(create_entry(*entry), plan.find_batch(1, 0.0)[0], entry[1] / 1000)
+    return plan
+
+
+def create_entry(name, due_ms, is_pipelined):
+    return Entry(name, 0, 1, 0.0, due_ms / 1000, 1.0, due_ms / 1000, is_pipelined)
+
+
+@pytest.mark.parametrize("is_pipelined", [False, True])
+def test_pipelined_request_overtakes_no_request_whose_reply_it_may_wait_for(is_pipelined):
+    plan = create_plan(("first", 150, False), ("second", 150, False))
+    new = create_entry("urgent", 15, is_pipelined)
+    assert plan.try_overtake(new, 0.0, (), 0.0) != is_pipelined
+
+
+@pytest.mark.parametrize(("due_ms", "expected"), [(25, "ab"), (35, "uab")])
+def test_overtaking_delays_no_request_beyond_the_due_time_of_one_behind_it(due_ms, expected):
+    plan = create_plan(("a", 150, False), ("b", due_ms, True))
+    plan.try_overtake(create_entry("u", 15, False), 0.0, (), 0.0)
+    assert "".join(batch.entries[0].request for batch in plan.batches) == expected

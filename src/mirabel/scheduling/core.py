@@ -136,6 +136,7 @@ class ServingCore(Generic[R]):
         decode_s: float = 0.0,
         camera: int | None = None,
         priority: int = DEFAULT_PRIORITY,
+        is_pipelined: bool = False,
     ) -> Refusal | None:
         """Add `request` to the plan, or return why not. Its tasks share one backbone pass.
 
@@ -174,7 +175,9 @@ class ServingCore(Generic[R]):
             if self.reserves_second_pass and self.stable_cameras:
                 second_pass_s = plan.predict_second_pass(camera, self.stable_cameras)
         batch, finish_s = plan.find_batch(row_count, start_s + work_s, second_pass_s)
-        entry = Entry(request, camera, row_count, decode_s, deadline_s, margin_factor, due_s)
+        entry = Entry(
+            request, camera, row_count, decode_s, deadline_s, margin_factor, due_s, is_pipelined
+        )
         is_urgent, reserve_s = False, 0.0
         if priority != DEFAULT_PRIORITY or self._priorities.is_active:
             timeout_s = deadline_s - arrival_s

@@ -24,6 +24,7 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
     deadline_s: float
     margin_factor: float
     due_s: float  # its deadline less its margin at admission
+    is_pipelined: bool = False  # its reply waits for those of earlier requests
 
 
 class Batch(msgspec.Struct, Generic[R], gc=False):
@@ -104,17 +105,24 @@ class Plan(Generic[R]):
         A second pass is reserved for `cameras`. Like a repair, this drops a reservation.
         """
         previous = self.batches.copy()
-        entries = [entry for batch in previous for entry in batch.entries]
-        entries = sorted([*entries, new], key=lambda entry: entry.due_s)
+        queue = [entry for batch in previous for entry in batch.entries]
+        # A pipelined reply may wait for any earlier entry, which therefore inherits its due time.
+        limit_s, items = math.inf, []
+        for entry in reversed([*queue, new]):
+            items.append((min(entry.due_s, limit_s), entry))
+            if entry.is_pipelined:
+                limit_s = items[-1][0]
+        items.reverse()
+        items.sort(key=lambda item: item[0])  # stable, so that ties keep their order
         self.batches.clear()
-        for entry in entries:
+        for due_s, entry in items:
             pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
             work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
             batch, finish_s = self.find_batch(entry.row_count, start_s + work_s, pass_s)
-            if finish_s + (reserve_s if entry is entries[-1] else 0.0) > entry.due_s:
+            if finish_s + (reserve_s if entry is items[-1][1] else 0.0) > due_s:
                 self.batches[:] = previous
                 return False
-            self.add_entry(entry, batch, entry.due_s, pass_s)
+            self.add_entry(entry, batch, due_s, pass_s)
         return True
 
     def compute_room(self, batch: Batch[R], row_count: int) -> float:

@@ -128,6 +128,7 @@ class InferenceEngine:
         now_s: float,
         output_s: float = 0.0,
         priority: int = DEFAULT_PRIORITY,
+        is_pipelined: bool = False,
     ) -> str | None:
         """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
@@ -147,6 +148,7 @@ class InferenceEngine:
             decode_s,
             request.camera,
             priority,
+            is_pipelined,
         ):
             return self.count_refusal(reason, task_indices, row_count)
         if request.is_pinned:

@@ -375,7 +375,8 @@ class InferenceEndpoint:
             content[0],
             layout,
         )
-        if reason := engine.submit(exchange, now_s, layout.output_s, kind.priority):
+        is_pipelined = exchange.reply_index > connection.flushed_count
+        if reason := engine.submit(exchange, now_s, layout.output_s, kind.priority, is_pipelined):
             tasks, row_count = layout.task_indices, layout.row_count
             return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
         return exchange
