@@ -34,6 +34,7 @@ Every entry follows, by subject.
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
 - [The common request's path](serving-common-path.md)
+- [1,000 boxes on 32 cores](thousand-boxes.md)
 - [Priorities and shorter deadlines](request-priorities.md)
 - [JPEG and PNG requests](encoded-images.md)
 - [Telling an operator a box's capacity](box-capacity.md)

@@ -32,3 +32,10 @@ and 240 other requests/s with none late. Those frames are evenly spaced, and the
 With `SIZE=224 --device native` beside 300/s, that benchmark's ResNet-18 answered only about 29 frames/s in all, under the hazards' own rate.
 The cause of that low capacity was not examined. It answered 352 of 1,049 hazard frames in time with a priority, and 84 without; 8 and 9 replies of
 11,500 were late. **So the target is not shown for a real ResNet-18.**
+
+## Pipelines
+
+The first version let a pipelined request overtake, although its reply waits for the connection's earlier ones. The promise check found
+five late answers in 60,000, such as 84 ms for a timeout of 42 ms; no unit test had pipelined a short timeout. Forbidding only the new
+request to overtake is not enough: another connection's request can delay an entry that a pipelined one waits for. So every earlier entry
+inherits a pipelined entry's due time. That is stricter than tracking connections, and needs one flag. The same seed then passed.

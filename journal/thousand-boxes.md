@@ -1,0 +1,82 @@
+# 1,000 boxes on 32 cores
+
+**Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
+[The manual](../docs/performance.md#1000-boxes) has the command, and the six runs at 94e1c9be. This entry has the earlier ones.
+
+## An intermediate commit, a6a6d28c
+
+It had the shorter request path, the new close and the cameras' statistics. The runs alternated with 0.4.0, on a host that was often busy.
+
+| Order | Build | vCPU seconds withheld | Late, of 9.45 million | Lost or unreachable, in the first 100 s |
+| --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 1,027 | The generator fell 30 s behind, and the run ended | |
+| 2 | a6a6d28c | 938 | 2,341,428 | 159,531 |
+| 3 | 0.4.0 | 494 | 950,951 | 680,629 |
+| 4 | a6a6d28c | 374 | 541,130 | 521 |
+| 5 | 0.4.0 | 123 | 96,171 | 538 |
+| 6 | a6a6d28c | 1 | **394,610** | 4,101 |
+
+**The last run is unexplained.** Nothing was withheld, and no request was late before second 57. Then a core stalled for 834 ms, and
+the generator lagged by 1.5 s.
+
+| Guess | Check |
+| --- | --- |
+| 1,000 swaps at once | Not reproduced with 648 swaps on 250 boxes, or 300 in 5 s on full cores. A load takes 3 ms in both releases |
+| A generator shard had 9,000 requests/s, up from 5,000 | Shards now get 6,000. The next three runs had no such stall, which does not show that this was the cause |
+| Page migration | The later runs migrated 0 to 31,000 pages each, with no stall over 108 ms |
+
+An agent took 35 to 72 µs a request, against 21 to 34 with 0.4.0. A tick of the cameras' statistics then fell from 3.5 to 1.4 ms in a
+microbenchmark, but at 94e1c9be agents still took 56 to 71 µs in the first 40 s, and 24 to 42 afterwards. That uses up the server's gain.
+
+## 0.4.0 and 0.3.0
+
+The manual of 0.4.0 said this, where "this release" is 0.4.0.
+
+**This release broke P1 in each of four runs** of `benchmarks/serving/dense_host.py --scenario NAME` on 32 shared EPYC vCPUs, which the surges nearly filled.
+P2 to P5 held, and no update counted twice. The hypervisor withheld up to 18% of 40 s. The floods ran before the last fixes to the grace period and to resent uploads.
+
+| Scenario | Requests | Refused | Late | Lost or unreachable | Updates sent | Dropped, with no receipt | Uploads in flight at each fault |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `stadium_exit --pause-trainers --seed 1` | 71.5 million | 0.4% | 3,818 | 0 | 6,517 | 111 | |
+| `stale_reports` | 53.9 million | 1.5% | 3,914 | 0 | 5,916 | 80 | |
+| `upload_flood` | 45.2 million | 8.1% | 74,913 | **1,170,229** | 2,654 | **665** | 570; 0, since that round was overdue |
+| The same with SIGSTOP for each crash, and every directory in memory | 45.2 million | 9.3% | 58,426 | 77 | 4,000 | 6 | 721; 723 |
+| For comparison, 0.3.0: the first 280 s of `upload_flood` | 23.7 million | 5.7% | 226 | 0 | 2,000 | 0 | 489 |
+
+**0.3.0 did far better on that machine**, in one run. In the surge its servers took 158 to 176 µs a request, against 187 to 215 outside overloads.
+In the full rounds of `stadium_exit`, the surging boxes had 84 to 85% of the requests and 81 to 85% of the weight, and their error fell from 62% to 12%.
+One early round was skipped. With stale reports, the task weights, sampled every 20 s, did not oscillate. The journal has what is known of
+[the stalls](bug-page-migration-stalls-boxes.md) and [the dropped updates](bug-full-host-drops-updates.md).
+
+Three more runs of `upload_flood`, on the final source, also broke P1. Each had 45.2 million requests, and two faults of the leader.
+
+| Fault, directories | vCPU time withheld, per 40 s | Refused | Late | Lost or unreachable | Updates sent | Dropped | Uploads in flight at each fault |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Crash, in memory | 15% at first, then under 3% | 1.3% | 2,413, all in the first 32 s | 0 | 4,000 | 12 | 459; 721 |
+| SIGSTOP, in memory | 4-27% | 26% | 56,275 | 13 | 3,798 | 21 | 720; 926 |
+| Crash, on one disk | **34-50%** | 11% | **9.0 million** | **31.1 million** | 515 | **515** | 0; 0 |
+
+P2 to P4 held in the first two, and P5 in the first; the rest was untested. In the last, the boxes and the load generator collapsed before any fault,
+and no round committed. 0.3.0 was not run under those conditions.
+
+The rest of this section describes 0.3.0.
+
+    python benchmarks/serving/dense_host.py --scenario stadium_exit --interval-s 120 --pause-trainers --seed 1
+
+The machine has 32 vCPUs of a 2.1 GHz Xeon. In one run, none of 71.5 million requests was late or lost, 0.17% were refused, and 15.3% of the
+answers were bad. P2 to P5 held, and all nine rounds committed within 1 s. In the surge, a server took 163 to 185 µs a request, and the
+hypervisor withheld up to 7% of two minutes' vCPU time.
+
+    python benchmarks/serving/dense_host.py --scenario benchmarks/serving/surge_and_flood.toml --seed 0 --policy dpp,early_commits.enabled=false
+
+On the same machine, this has 9.5 million requests in 110 s, 92,500/s in the surge, a drift, and a flood of 2 MB
+uploads in which the leader crashes. None was lost. Shares and CPU times are means over the surge.
+
+| Late | Refused | Server's µs per request | vCPU time withheld by the hypervisor | Updates counted | Commit after the round's end |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 0.12% | 174 | 5.5% | 1,000 | 9.8 s |
+| **17**, all in measured stalls of a core | **10%** | 161 | 14% | 1,000 | 17.2 s |
+| 0 | 0.47% | 171 | 7.8% | 1,000 | 11.1 s |
+
+Boxes [shed load](../docs/scheduling.md#many-boxes-on-one-machine) once the hypervisor withholds about a tenth. The flood runs in the CPU time that the
+servers leave, and its grace period ends at 20 s.
