@@ -18,7 +18,7 @@ import av
 import numpy as np
 from PIL import Image
 
-from mirabel.coordinator.offers import create_box_pointer
+from mirabel.coordinator.fleet.offers import create_box_pointer
 from mirabel.coordinator.protocol.records import StoredVariant, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.aggregation.aggregation import sum_updates

@@ -17,7 +17,7 @@ from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import LOCAL_RECORD_ROOT, FleetPlan
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails

@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from benchmarks.rounds.measurement import create_parser, print_result, time_call
 from mirabel.cluster.backups import prepare_restore, write_backup
 from mirabel.cluster.local import LocalCluster
-from mirabel.coordinator.backup import INDEX_NAME, write_blob
 from mirabel.coordinator.protocol.commits import format_time
 from mirabel.coordinator.protocol.history import PACKED_MANIFEST_COUNT, encode_history
 from mirabel.coordinator.protocol.records import StoredHistory
+from mirabel.coordinator.storage.backup import INDEX_NAME, write_blob
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.wire.manifest import CountedUpdate, Manifest
 from tests.support.clusters import run_cluster

@@ -8,7 +8,7 @@ import pytest
 
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.backup import BackupReader
+from mirabel.coordinator.storage.backup import BackupReader
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.fitting.checkpoints import read_checkpoint
 from mirabel.security.credentials import read_credential, read_secret

@@ -2,12 +2,12 @@ import asyncio
 
 import pytest
 
-from mirabel.coordinator.access import AccessControl
-from mirabel.coordinator.box_commands import BoxCommands
-from mirabel.coordinator.commands import NO_PRECONDITION
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.fleet.access import AccessControl
+from mirabel.coordinator.fleet.box_commands import BoxCommands
+from mirabel.coordinator.fleet.registry import BoxRegistry
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.registry import BoxRegistry
+from mirabel.coordinator.rounds.commands import NO_PRECONDITION
 from mirabel.security.credentials import (
     AuthenticationError,
     Identity,

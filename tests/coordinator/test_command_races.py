@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from mirabel.coordinator import round_timer
 from mirabel.coordinator.protocol.commits import Committer
 from mirabel.coordinator.protocol.rounds import Rounds
+from mirabel.coordinator.rounds import round_timer
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 
 pytestmark = pytest.mark.cluster

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from mirabel.coordinator import deadline
+from mirabel.coordinator.rounds import deadline
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.waiting import wait_until_async
 

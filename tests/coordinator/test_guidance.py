@@ -1,6 +1,6 @@
 import pytest
 
-from mirabel.coordinator.guidance import compute_pacing_lead_s
+from mirabel.coordinator.fleet.guidance import compute_pacing_lead_s
 
 
 @pytest.mark.parametrize(

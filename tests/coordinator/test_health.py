@@ -8,14 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from mirabel.common.errors import OperationError
-from mirabel.coordinator import health, round_timer
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.api.peer_client import PeerClient
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol import failures
 from mirabel.coordinator.protocol import replica as replica_module
 from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.replication import health
+from mirabel.coordinator.rounds import round_timer
 from mirabel.coordinator.storage import disk, monitored_disk
 from mirabel.coordinator.storage.spool import CompleteFile
 from tests.support.commands import invoke_command

@@ -7,7 +7,7 @@ import math
 import pytest
 
 from mirabel.coordinator import main
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.node import Node
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirabel.coordinator.outdated_state import has_narrow_ranges, is_manifest_before_0_3_0
 from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.storage.outdated_state import has_narrow_ranges, is_manifest_before_0_3_0
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.model.spec import TaskSpec

@@ -11,10 +11,11 @@ from mirabel.cluster.backups import prepare_restore, write_backup
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError
-from mirabel.coordinator import access, backup
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.fleet import access
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.storage import backup
 from mirabel.wire.client import UnavailableError
 from tests.support.coordinators import restore_replica, run_embedded_replica
 

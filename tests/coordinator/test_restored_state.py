@@ -19,8 +19,8 @@ from mirabel.cluster.publishing import publish_model, replace_gate_data
 from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.fleet.registry import BoxEntry, BoxSnapshot
 from mirabel.coordinator.protocol.records import Catalog, Head
-from mirabel.coordinator.registry import BoxEntry, BoxSnapshot
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.exchange.variants import STABLE

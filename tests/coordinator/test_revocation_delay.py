@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from mirabel.coordinator import access
+from mirabel.coordinator.fleet import access
 from tests.support.coordinators import run_embedded_replicas
 from tests.support.waiting import wait_until_async
 

@@ -11,14 +11,14 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.coordinator import node as node_module
-from mirabel.coordinator.closing_rule import UploadActivity, find_expected_model
-from mirabel.coordinator.health import is_close_overdue
-from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.round_timer import RoundTimer
+from mirabel.coordinator.replication.health import is_close_overdue
+from mirabel.coordinator.replication.heartbeat import Heartbeat
+from mirabel.coordinator.rounds.closing_rule import UploadActivity, find_expected_model
+from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.protocol.aggregator import RoundBase, SumTerm
 from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails

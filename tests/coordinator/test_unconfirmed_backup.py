@@ -6,8 +6,8 @@ import shutil
 
 import pytest
 
-from mirabel.coordinator.backup import BackupReader
 from mirabel.coordinator.consensus.etcd_log import get_member_files
+from mirabel.coordinator.storage.backup import BackupReader
 from tests.support.commands import run_command
 from tests.support.coordinators import run_embedded_replicas
 

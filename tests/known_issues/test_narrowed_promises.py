@@ -11,8 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from mirabel.coordinator import access, node
+from mirabel.coordinator import node
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.fleet import access
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec

@@ -4,9 +4,9 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.coordinator.api.peer_client import HEARTBEAT_PATH, decode_frame, encode_frame_header
-from mirabel.coordinator.closing_rule import UploadActivity
 from mirabel.coordinator.consensus.peers import create_peer_headers
-from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.replication.heartbeat import Heartbeat
+from mirabel.coordinator.rounds.closing_rule import UploadActivity
 from mirabel.security.credentials import read_secret
 from mirabel.wire.operator import ReplicaStatus
 

@@ -7,7 +7,7 @@ from unittest.mock import MagicMock, Mock
 import msgspec
 import pytest
 
-from mirabel.coordinator.closing_rule import FAILOVER_DURATION_S
+from mirabel.coordinator.rounds.closing_rule import FAILOVER_DURATION_S
 from mirabel.wire.boxes import Health
 from mirabel.wire.client import CoordinatorClient, UnavailableError, _Attempt
 from mirabel.wire.upload_connection import Progress

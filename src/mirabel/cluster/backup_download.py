@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest, open_replacement
-from mirabel.coordinator.backup import BackupIndex, write_blob, write_index
 from mirabel.coordinator.protocol.archive import MISSING_BLOB_MESSAGE
 from mirabel.coordinator.protocol.records import (
     RETAINED_VERSION_COUNT,
@@ -18,6 +17,7 @@ from mirabel.coordinator.protocol.records import (
     StoredModel,
     StoredVersion,
 )
+from mirabel.coordinator.storage.backup import BackupIndex, write_blob, write_index
 from mirabel.coordinator.storage.blobs import BlobKey
 
 INDEX_COUNT_MAX = 5

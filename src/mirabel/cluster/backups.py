@@ -25,23 +25,23 @@ from mirabel.cluster.operator_client import (
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.access import (
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.coordinator.fleet.access import (
     UNORDERED_GENERATION_MAX,
     compute_next_generation,
     get_generation_key,
 )
-from mirabel.coordinator.backup import (
+from mirabel.coordinator.fleet.registry import BoxEntry, BoxSnapshot
+from mirabel.coordinator.protocol.commits import format_time
+from mirabel.coordinator.protocol.publishing import merge_tasks
+from mirabel.coordinator.rounds.commands import CommandRefusedError
+from mirabel.coordinator.storage.backup import (
     UNCONFIRMED_BACKUP_PATH,
     BackupIndex,
     BackupReader,
     UnconfirmedIndex,
 )
-from mirabel.coordinator.commands import CommandRefusedError
-from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.consensus.membership import bootstrap_replica
-from mirabel.coordinator.protocol.commits import format_time
-from mirabel.coordinator.protocol.publishing import merge_tasks
-from mirabel.coordinator.registry import BoxEntry, BoxSnapshot
 from mirabel.learning.policy.policies import get_policy
 from mirabel.security.credentials import (
     OPERATOR_NAME,

@@ -11,7 +11,7 @@ import msgspec
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest, create_directory, write_atomically
-from mirabel.coordinator.registry import BoxSnapshot
+from mirabel.coordinator.fleet.registry import BoxSnapshot
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.security.credentials import Role
 

@@ -25,8 +25,8 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.commands import COMMAND_ID_BITS
-from mirabel.coordinator.registry import BoxSnapshot
+from mirabel.coordinator.fleet.registry import BoxSnapshot
+from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.security.credentials import VIEWER_NAME, read_credential
 from mirabel.security.tls import check_url, create_client_context

@@ -22,9 +22,8 @@ from mirabel.coordinator.api.peer_routes import PeerRoutes
 from mirabel.coordinator.api.privacy_routes import PrivacyRoutes
 from mirabel.coordinator.api.publishing_routes import PublishingRoutes
 from mirabel.coordinator.api.replies import convert_errors
-from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.deadline import keep_deadline
+from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.memory import reduce_garbage_collection, release_memory_after_rounds
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, keep_last_reports
@@ -32,8 +31,9 @@ from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.restarts import restart_on_error
-from mirabel.coordinator.round_timer import RoundTimer
-from mirabel.coordinator.small_steps import SmallSteps
+from mirabel.coordinator.rounds.deadline import keep_deadline
+from mirabel.coordinator.rounds.round_timer import RoundTimer
+from mirabel.coordinator.storage.backup import seed_from_backup
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.listener import create_event_loop
 

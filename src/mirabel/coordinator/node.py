@@ -11,36 +11,36 @@ from aiohttp import hdrs, web
 from msgspec.structs import replace
 
 from mirabel import __version__
-from mirabel.coordinator.access import AccessControl
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.api.command_leases import CommandLeases
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.api.peer_client import HEARTBEAT_TIMEOUT_S, PeerClient
-from mirabel.coordinator.closing_rule import RoundProgress, find_expected_model
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
-from mirabel.coordinator.guidance import GuidanceService
-from mirabel.coordinator.health import (
+from mirabel.coordinator.fleet.access import AccessControl
+from mirabel.coordinator.fleet.guidance import GuidanceService
+from mirabel.coordinator.fleet.registry import BoxRegistry
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
+from mirabel.coordinator.protocol.commits import Absences
+from mirabel.coordinator.protocol.failures import FailureTracker
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
+from mirabel.coordinator.replication.health import (
     PAUSE_DURATION_MAX_S,
     Heartbeats,
     accepts_uploads,
     find_blocked_reason,
 )
-from mirabel.coordinator.heartbeat import Heartbeat
-from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
-from mirabel.coordinator.outdated_state import OutdatedState
-from mirabel.coordinator.protocol.commits import Absences
-from mirabel.coordinator.protocol.failures import FailureTracker
-from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
-from mirabel.coordinator.registry import BoxRegistry
+from mirabel.coordinator.replication.heartbeat import Heartbeat
+from mirabel.coordinator.replication.witness import WitnessCheck
+from mirabel.coordinator.rounds.closing_rule import RoundProgress, find_expected_model
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
+from mirabel.coordinator.storage.outdated_state import OutdatedState
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.transport.frontend import Frontend
-from mirabel.coordinator.witness import WitnessCheck
 from mirabel.scheduling.upload_timing import EARLY_ROUND_FRACTION
 from mirabel.security.credentials import Identity, Role, read_secret
 from mirabel.security.tls import is_loopback

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest
-from mirabel.coordinator import guidance
 from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.coordinator.fleet import guidance
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
 from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.learning.datasets.datasets import write_dataset

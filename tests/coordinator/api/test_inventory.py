@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
 from mirabel.coordinator import node
-from mirabel.coordinator.explanation import explain_decided_round
+from mirabel.coordinator.fleet.explanation import explain_decided_round
 from mirabel.coordinator.monitoring import last_reports
 from mirabel.learning.aggregation.closing import RoundCloser
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update

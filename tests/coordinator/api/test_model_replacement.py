@@ -161,7 +161,9 @@ async def test_the_gate_takes_a_file_from_fit_that_labels_only_a_new_task(torch_
 
 async def test_a_rollback_to_a_model_that_boxes_cannot_download_is_refused(replica, monkeypatch):
     await run_command(replica, "publish", write_model(replica, "wider", TaskSpec("doors", 2))[1])
-    monkeypatch.setattr("mirabel.coordinator.aggregation.MODEL_GROWTH_BYTES_MAX", 0)
+    monkeypatch.setattr(
+        "mirabel.coordinator.aggregation.fleet_aggregator.MODEL_GROWTH_BYTES_MAX", 0
+    )
     await run_command(replica, "rollback", 1)
     with pytest.raises(OperationError, match="boxes download at most"):
         await run_command(replica, "rollback", 2, "--force")

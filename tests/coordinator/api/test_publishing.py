@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from mirabel.cluster import publishing
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import InputError, OperationError
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.protocol import history
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.learning.datasets.datasets import write_dataset

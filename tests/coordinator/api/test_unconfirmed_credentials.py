@@ -4,8 +4,9 @@ import json
 
 import pytest
 
-from mirabel.coordinator import access, node
+from mirabel.coordinator import node
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.fleet import access
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report

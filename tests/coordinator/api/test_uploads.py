@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 import zstandard
 
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.api import ingest
 from mirabel.coordinator.api.peer_client import UPLOAD_PATH, encode_frame_header
 from mirabel.coordinator.protocol.archive import Archive

@@ -1,6 +1,6 @@
 """A halted replica names the box that halted it only to the operator."""
 
-from mirabel.coordinator import witness
+from mirabel.coordinator.replication import witness
 from mirabel.wire.boxes import Witness
 from tests.support.coordinators import run_embedded_replica
 from tests.support.waiting import wait_until_async

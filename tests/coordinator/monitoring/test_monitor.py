@@ -2,9 +2,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
 from mirabel.coordinator.monitoring.telemetry import RETENTION_S, FleetTelemetry
-from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.boxes import DriftStatus
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
 from tests.support.histories import create_manifest

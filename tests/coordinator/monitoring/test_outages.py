@@ -5,11 +5,11 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from mirabel.coordinator.guidance import GuidanceService
+from mirabel.coordinator.fleet.guidance import GuidanceService
+from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.box_states import summarize_box
 from mirabel.coordinator.monitoring.last_reports import follow_peer_silences
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
-from mirabel.coordinator.registry import BoxEntry
 from mirabel.learning.policy.policies import get_policy
 from tests.support.coordinators import run_embedded_replica
 from tests.support.histories import create_manifest

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.metadata import Entry
 from mirabel.coordinator.protocol.old_uploads import MAGIC, RECEIPTS_PREFIX, OldUploadLog

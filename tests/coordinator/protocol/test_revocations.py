@@ -14,7 +14,7 @@ async def test_close_counts_an_update_whose_credential_its_cache_lacks(tmp_path,
         access._generations, access._revision = {}, 0
         await close_round(rounds, *arguments)
 
-    monkeypatch.setattr("mirabel.coordinator.access.REFRESH_PERIOD_S", 1000)
+    monkeypatch.setattr("mirabel.coordinator.fleet.access.REFRESH_PERIOD_S", 1000)
     monkeypatch.setattr(Rounds, "close_round", close_with_old_cache)
     async with run_embedded_replica(tmp_path) as replica:
         client = replica.create_client("box-a")

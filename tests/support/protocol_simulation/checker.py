@@ -5,7 +5,7 @@ from collections import Counter
 import msgspec
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.access import get_generation_key
+from mirabel.coordinator.fleet.access import get_generation_key
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.wire.manifest import Manifest, RejectedUpdate
 

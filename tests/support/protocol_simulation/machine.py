@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.access import AccessControl
-from mirabel.coordinator.commands import CommandRefusedError
+from mirabel.coordinator.fleet.access import AccessControl
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import HEAD_KEY
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
+from mirabel.coordinator.rounds.commands import CommandRefusedError
 from tests.support.protocol_simulation.aggregator import ListingAggregator
 from tests.support.protocol_simulation.disk import SimulatedDisk
 from tests.support.protocol_simulation.event_loop import Process

@@ -4,7 +4,7 @@ import contextlib
 import inspect
 import textwrap
 
-from mirabel.coordinator.box_commands import BoxCommands
+from mirabel.coordinator.fleet.box_commands import BoxCommands
 from mirabel.coordinator.protocol import quorum, recovery, summation, uploads
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.head import HeadStore

@@ -8,14 +8,14 @@ from random import Random
 from unittest import mock
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.access import AccessControl, get_generation_key
-from mirabel.coordinator.box_commands import BoxCommands
-from mirabel.coordinator.commands import NO_PRECONDITION
+from mirabel.coordinator.fleet.access import AccessControl, get_generation_key
+from mirabel.coordinator.fleet.box_commands import BoxCommands
+from mirabel.coordinator.fleet.registry import BoxRegistry
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol import archive, history
 from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.replica import UploadRefusedError
-from mirabel.coordinator.registry import BoxRegistry
+from mirabel.coordinator.rounds.commands import NO_PRECONDITION
 from tests.support.protocol_simulation.checker import Checker, require
 from tests.support.protocol_simulation.event_loop import Process, VirtualTimeLoop
 from tests.support.protocol_simulation.faults import FAULT_KINDS, inject_fault

@@ -17,12 +17,12 @@ from mirabel.coordinator.api.replies import (
     create_json_reply,
     parse_parameter,
 )
+from mirabel.coordinator.fleet.offers import create_box_pointer
+from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
-from mirabel.coordinator.small_steps import SmallSteps
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.learning.exchange.variants import STABLE

@@ -17,14 +17,14 @@ from typing import NamedTuple
 from aiohttp import web
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.api.peer_client import forward_from_file
 from mirabel.coordinator.api.replies import RequestError
-from mirabel.coordinator.closing_rule import UploadActivity
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.rounds.closing_rule import UploadActivity
 from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, read_spooled
 from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.coordinator.transport.transfers import COLLECTION_TIMEOUT_S

@@ -15,8 +15,8 @@ from mirabel.coordinator.api.replies import (
     parse_precondition,
 )
 from mirabel.coordinator.api.revocation_sync import RevocationSync
-from mirabel.coordinator.box_commands import BoxCommands
-from mirabel.coordinator.explanation import (
+from mirabel.coordinator.fleet.box_commands import BoxCommands
+from mirabel.coordinator.fleet.explanation import (
     Absences,
     describe_later_report,
     explain_decided_round,

@@ -17,21 +17,21 @@ import msgspec
 from aiohttp import hdrs, web
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
 from mirabel.coordinator.api.revocation_sync import RevocationSync
-from mirabel.coordinator.backup import (
-    SAVED_KEYS_PREFIX,
-    UNCONFIRMED_BACKUP_PATH,
-    BackupIndex,
-    UnconfirmedIndex,
-)
+from mirabel.coordinator.fleet.access import GENERATIONS_PREFIX
+from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import encode_last_reports
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
-from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
+from mirabel.coordinator.storage.backup import (
+    SAVED_KEYS_PREFIX,
+    UNCONFIRMED_BACKUP_PATH,
+    BackupIndex,
+    UnconfirmedIndex,
+)
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.security.credentials import OPERATOR_NAME, verify_authorization
 

@@ -13,10 +13,10 @@ from mirabel.coordinator.api.replies import (
     parse_parameter,
     parse_precondition,
 )
+from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX, format_ids
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.witness import remove_witness_id
+from mirabel.coordinator.replication.witness import remove_witness_id
 from mirabel.wire.boxes import Health
 from mirabel.wire.operator import ReplicaStatus
 

@@ -25,7 +25,6 @@ from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.api.partial_blobs import PartialBlobs
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.peers import create_peer_headers
-from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
 from mirabel.coordinator.protocol.messages import (
     ReadBlob,
@@ -37,6 +36,7 @@ from mirabel.coordinator.protocol.messages import (
     StoreUpload,
     UnavailableError,
 )
+from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.security.credentials import AuthorizationError
 from mirabel.wire.boxes import ErrorReply

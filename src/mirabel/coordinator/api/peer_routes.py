@@ -23,9 +23,9 @@ from mirabel.coordinator.api.peer_client import (
 )
 from mirabel.coordinator.api.replies import RequestError, parse_parameter
 from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
-from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import Request, StoreBlob, StoreUpload, UploadEntry
+from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, read_spooled
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.coordinator.transport.transfers import send_frame

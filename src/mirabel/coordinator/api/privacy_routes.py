@@ -3,8 +3,8 @@
 from aiohttp import web
 
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
+from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.small_steps import SmallSteps
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, needs_small_steps
 from mirabel.wire.operator import SmallStepsState
 

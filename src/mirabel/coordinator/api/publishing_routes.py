@@ -15,11 +15,11 @@ from mirabel.coordinator.api.replies import (
     parse_parameter,
     parse_precondition,
 )
-from mirabel.coordinator.commands import CommandRefusedError
+from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange
-from mirabel.coordinator.small_steps import SmallSteps
+from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     INT8_METADATA,

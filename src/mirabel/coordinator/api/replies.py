@@ -9,16 +9,16 @@ from aiohttp import web
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import NonNegativeInt
-from mirabel.coordinator.commands import (
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.protocol.messages import RefusalError, UnavailableError
+from mirabel.coordinator.protocol.operations import UnknownVersionError
+from mirabel.coordinator.protocol.replica import UploadRefusedError
+from mirabel.coordinator.rounds.commands import (
     CommandConflictError,
     CommandId,
     CommandRefusedError,
     Precondition,
 )
-from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.protocol.messages import RefusalError, UnavailableError
-from mirabel.coordinator.protocol.operations import UnknownVersionError
-from mirabel.coordinator.protocol.replica import UploadRefusedError
 from mirabel.learning.exchange.updates import InvalidUpdateError
 from mirabel.security.credentials import AuthenticationError, AuthorizationError
 from mirabel.wire.boxes import ErrorReply

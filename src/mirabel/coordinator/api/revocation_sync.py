@@ -6,8 +6,8 @@ from http import HTTPStatus
 
 from aiohttp import hdrs, web
 
-from mirabel.coordinator.access import CACHE_AGE_MAX_S
 from mirabel.coordinator.consensus.peers import CLUSTER_HEADER, create_peer_headers
+from mirabel.coordinator.fleet.access import CACHE_AGE_MAX_S
 from mirabel.coordinator.node import Node
 from mirabel.security.credentials import verify_authorization
 

@@ -5,8 +5,8 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import get_args
 
+from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry, split_usage
-from mirabel.coordinator.registry import BoxEntry
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.wire.operator import BoxState, BoxSummary, CameraSummary
 

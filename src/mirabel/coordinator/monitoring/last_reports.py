@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
-from mirabel.coordinator.backup import BackupReader
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.telemetry import UNKNOWN_BOOT_ID, AgedReport
 from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.storage.backup import BackupReader
 
 logger = logging.getLogger(__name__)
 

@@ -6,14 +6,15 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 
-from mirabel.coordinator.explanation import (
+from mirabel.coordinator.fleet.explanation import (
     Absences,
     find_absences,
     find_corrections,
     group_by_reason,
     is_ended_by_command,
 )
-from mirabel.coordinator.mismatches import format_ids
+from mirabel.coordinator.fleet.mismatches import format_ids
+from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.box_states import (
     classify_boxes,
     find_learning_failures,
@@ -21,7 +22,6 @@ from mirabel.coordinator.monitoring.box_states import (
 )
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.coordinator.monitoring.telemetry import AgedReport, FleetTelemetry, Usage
-from mirabel.coordinator.registry import BoxEntry
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings

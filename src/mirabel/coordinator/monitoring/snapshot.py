@@ -11,7 +11,7 @@ from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S, count_sta
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
-from mirabel.coordinator.witness import remove_witness_id
+from mirabel.coordinator.replication.witness import remove_witness_id
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6

@@ -9,7 +9,6 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
-from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.command_blobs import CommandBlobs
@@ -31,6 +30,7 @@ from mirabel.coordinator.protocol.records import (
 )
 from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.protocol.versions import VersionReader
+from mirabel.coordinator.rounds.commands import NO_PRECONDITION, CommandRefusedError, Precondition
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.base_weights import ModelFiles

@@ -4,8 +4,8 @@ from itertools import zip_longest
 
 from msgspec.structs import replace
 
-from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.records import Tasks
+from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.checkpoints import has_source

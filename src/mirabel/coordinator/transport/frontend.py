@@ -25,7 +25,7 @@ from mirabel.common.files import Bytes
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.api.bodies import DEFERRED_BODY, DEFERRED_BODY_HEADER, DeferredBody
 from mirabel.coordinator.config import CoordinatorConfig, WorkerCount
-from mirabel.coordinator.health import PAUSE_DURATION_MAX_S
+from mirabel.coordinator.replication.health import PAUSE_DURATION_MAX_S
 from mirabel.coordinator.transport import worker
 from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.listener import (

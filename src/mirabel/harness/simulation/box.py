@@ -23,7 +23,7 @@ from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import Bytes, compute_digest
-from mirabel.coordinator.guidance import compute_pacing_lead_s
+from mirabel.coordinator.fleet.guidance import compute_pacing_lead_s
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import Crash
 from mirabel.harness.faults.updates import UpdateFaults

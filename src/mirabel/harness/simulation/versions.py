@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.box.storage.models import ModelFile
-from mirabel.coordinator.offers import create_box_pointer
+from mirabel.coordinator.fleet.offers import create_box_pointer
 from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.messages import CommittedVersion

@@ -5,7 +5,7 @@
 
 from collections.abc import Mapping
 
-from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.replication.heartbeat import Heartbeat
 
 # A round that no replica is closing this long after its end is stuck, and so is a close that lasts
 # the second time. Every replica then tries to close it.

@@ -8,7 +8,7 @@ from itertools import islice
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.coordinator.mismatches import MismatchDetector
+from mirabel.coordinator.fleet.mismatches import MismatchDetector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.records import Architecture, Head, Tasks
 from mirabel.learning.model.spec import TASK_COUNT_MAX

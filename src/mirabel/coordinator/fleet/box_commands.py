@@ -5,11 +5,11 @@ from collections.abc import Callable, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.coordinator.access import AccessControl, get_generation_key
-from mirabel.coordinator.commands import Precondition
+from mirabel.coordinator.fleet.access import AccessControl, get_generation_key
+from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry, BoxRegistry, BoxSnapshot
 from mirabel.coordinator.metadata import Entry, MetadataStore
 from mirabel.coordinator.protocol.revocations import read_revocation_marker
-from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry, BoxRegistry, BoxSnapshot
+from mirabel.coordinator.rounds.commands import Precondition
 
 Tags = Mapping[str, str | None]
 

@@ -1,8 +1,8 @@
 """The soft state that every pair of replicas exchanges several times a second."""
 
 from mirabel.common.structs import Message
-from mirabel.coordinator.closing_rule import UploadActivity
 from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.rounds.closing_rule import UploadActivity
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.wire.boxes import Report
 from mirabel.wire.operator import ReplicaStatus

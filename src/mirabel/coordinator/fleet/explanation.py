@@ -8,8 +8,8 @@ That result is shown beside the reason, and never replaces it.
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 
+from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.telemetry import FleetTelemetry
-from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.manifest import Manifest
 
 Absences = dict[str, tuple[str, ...]]  # box ids by reason

@@ -10,12 +10,12 @@ import numpy as np
 
 from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import Bytes, compute_digest, write_atomically
+from mirabel.coordinator.aggregation.running_sums import RunningSums
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase, SumTerm
 from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.protocol.records import Architecture, Tasks
-from mirabel.coordinator.running_sums import RunningSums
 from mirabel.learning.aggregation.aggregation import sum_updates
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser, RoundPlan, RoundResult
 from mirabel.learning.datasets.datasets import read_dataset_for_model

@@ -8,10 +8,10 @@ import asyncio
 import contextlib
 from collections import Counter
 
-from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN
 from mirabel.learning.policy.settings import VariantSettings

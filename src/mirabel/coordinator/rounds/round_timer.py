@@ -5,11 +5,15 @@ import logging
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError
-from mirabel.coordinator.closing_rule import ClosingRule
-from mirabel.coordinator.health import PAUSE_DURATION_MAX_S, is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.replication.health import (
+    PAUSE_DURATION_MAX_S,
+    is_close_overdue,
+    select_closer,
+)
+from mirabel.coordinator.rounds.closing_rule import ClosingRule
 from mirabel.scheduling.upload_timing import get_grace_s, get_wait_limit_s
 
 logger = logging.getLogger(__name__)

@@ -18,15 +18,15 @@ from msgspec.structs import replace
 from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
-from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.fleet.access import GENERATIONS_PREFIX
+from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry, FleetRevision
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import restore_table
 from mirabel.coordinator.protocol.records import Catalog, Head, VersionDetails
 from mirabel.coordinator.protocol.replica import Replica
-from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry, FleetRevision
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import VariantTable
 from mirabel.learning.model.spec import ModelSpec

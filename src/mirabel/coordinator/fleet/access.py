@@ -13,9 +13,9 @@ import hmac
 import secrets
 from typing import Literal
 
-from mirabel.coordinator.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY
+from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.security.credentials import (
     AuthenticationError,
     Identity,

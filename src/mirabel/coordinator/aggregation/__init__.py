@@ -1,0 +1,1 @@
+"""The weighted sums of a round's updates, and the next model that they produce."""

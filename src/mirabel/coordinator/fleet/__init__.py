@@ -1,0 +1,1 @@
+"""The boxes as a coordinator sees them: access, inventory and guidance."""

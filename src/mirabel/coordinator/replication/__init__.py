@@ -1,0 +1,1 @@
+"""What the replicas know of each other: heartbeats, health and signed versions."""

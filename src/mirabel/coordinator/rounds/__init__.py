@@ -1,0 +1,1 @@
+"""When a round closes, which replica closes it, and the order of operator commands."""
