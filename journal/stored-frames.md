@@ -82,6 +82,15 @@ It also let every boot continue the newest segment. A box with no real-time cloc
 its shutdown, so after a weekend off, setting the clock deleted that segment with the new boot's frames: 100 of
 100 labels were `unknown`. A boot now starts its own segment, unless there are 128, as in a crash loop.
 
+## A second clock
+
+The box's own clock was still enough to delete every unlabelled frame, and after a crash loop the old bug
+returned with the 129th segment. The agent now reads the `Date` header of the coordinators' replies, which the first
+read of every boot has, so the protocol did not change. The later of the two clocks dates a segment, and the
+earlier one expires it. Trusting the coordinator alone would let one server's clock empty the whole fleet's stores.
+A boot continues an old segment only once both clocks show it to be young. The cost is that a parked bus with no
+link keeps its frames until the link or its uptime ends them.
+
 ## Failing disks
 
 A lost record once meant that an id might have repeated, so most disk faults had to empty the store or hide

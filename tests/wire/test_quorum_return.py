@@ -48,7 +48,9 @@ class OutageSession:
                 await asyncio.sleep(retransmission_delay_s)  # of TCP's SYN
                 retransmission_delay_s *= 2
             await asyncio.sleep(self.delay_s)
-        yield SimpleNamespace(status=200, content=SimpleNamespace(iter_any=generate_chunks))
+        yield SimpleNamespace(
+            headers={}, status=200, content=SimpleNamespace(iter_any=generate_chunks)
+        )
 
 
 async def send_upload(client):

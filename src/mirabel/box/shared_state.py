@@ -185,6 +185,7 @@ class SharedState:
 
         # The agent writes these.
         self._repair_count = _allocate_counters(1)
+        self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
         self.alarm_count = _allocate_counters(1)
@@ -243,6 +244,14 @@ class SharedState:
         """Have the server retry a failed load at once, since a damaged file was replaced."""
         self._repair_count[0] += 1
         self.wake_server()
+
+    def record_coordinator_time(self, wall_time_s: float) -> None:
+        self._coordinator_offset_s[0] = round(wall_time_s - time.clock_gettime(time.CLOCK_BOOTTIME))
+
+    def read_coordinator_clock(self) -> float | None:
+        """Return a coordinator's wall time, or `None` if none has answered since the boot."""
+        offset_s = self._coordinator_offset_s[0]
+        return offset_s + time.clock_gettime(time.CLOCK_BOOTTIME) if offset_s else None
 
     def get_repair_count(self) -> int:
         return self._repair_count[0]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import email.utils
 import itertools
 import logging
 import random
@@ -169,6 +170,7 @@ class CoordinatorClient:
         self._upload_progress_time_s = self.upload_start_time_s
         self._upload_stall_s = 0.0  # before `_upload_progress_time_s`
         self.needs_directive = False  # whether a suspended upload waits for a report's reply
+        self.on_coordinator_time: Callable[[float], None] = lambda wall_time_s: None
         self._probe_interval_s = MAJORITY_PROBE_DURATION_S / (len(self.urls) // 2 + 1)
 
     @property
@@ -632,6 +634,9 @@ class CoordinatorClient:
                     raise await _read_error(response)
                 if timeout is None:  # a transfer may have waited for its turn
                     self._record_reply(time.monotonic() - start_time_s)
+                with contextlib.suppress(KeyError, ValueError):  # a directive has no date
+                    date = email.utils.parsedate_to_datetime(response.headers["Date"])
+                    self.on_coordinator_time(date.timestamp())
                 yield response
         except TimeoutError:
             raise UnavailableError(f"{method} {url}: timeout") from None

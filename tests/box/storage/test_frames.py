@@ -1,5 +1,6 @@
 import errno
 import os
+import struct
 import threading
 import time
 from pathlib import Path
@@ -24,6 +25,10 @@ ALL_PATH = "/v2/models/_all/infer"
 
 class Clock:
     wall_s, monotonic_s = 1e9, 0.0
+    error_s = 0.0  # the box's wall clock minus a coordinator's; None if none has answered
+
+    def read_coordinator_clock(self):
+        return None if self.error_s is None else self.wall_s - self.error_s
 
     def advance(self, duration_s):
         self.wall_s += duration_s
@@ -32,7 +37,7 @@ class Clock:
 
 def open_store(directory, clock=None, **settings):
     clock = clock or Clock()
-    clocks = (lambda: clock.wall_s, lambda: clock.monotonic_s)
+    clocks = (clock.read_coordinator_clock, lambda: clock.wall_s, lambda: clock.monotonic_s)
     return FrameStore(directory, FrameSettings(**settings), ROW_BYTES, *clocks)
 
 
@@ -174,6 +179,65 @@ def test_frames_of_a_box_that_was_off_are_deleted_at_its_boot(tmp_path, off_days
     clock.wall_s += off_days * 86_400
     assert list_kept_numbers(open_store(tmp_path, clock), 1) == []
     assert count_file_bytes(tmp_path) == 0
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_boot_whose_clock_is_ahead_keeps_frames_until_their_expiry(tmp_path, is_connected):
+    clock = Clock()
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s, clock.error_s = 2e9, 1e9 if is_connected else None
+    store = open_store(tmp_path, clock)
+    for expected in ([0], [0], []):
+        store.delete_expired()
+        assert list_kept_numbers(store, 1) == expected
+        clock.advance(43_200)
+    assert count_file_bytes(tmp_path) == 0
+
+
+@pytest.mark.parametrize(("boot_time_s", "expected"), [(1e9, [0]), (0.0, []), (2e9, [])])
+def test_coordinator_expires_frames_unless_the_box_disagrees(tmp_path, boot_time_s, expected):
+    clock = Clock()
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s, clock.error_s = boot_time_s, None
+    store = open_store(tmp_path, clock)
+    assert list_kept_numbers(store, 1) == [0]
+    clock.error_s = boot_time_s - 2e9
+    store.delete_expired()
+    assert list_kept_numbers(store, 1) == expected
+
+
+def test_frames_of_a_boot_whose_clock_was_behind_survive_the_next_boot(tmp_path):
+    clock = Clock()
+    clock.error_s = -7 * 86_400
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s, clock.error_s = clock.read_coordinator_clock(), 0.0
+    assert list_kept_numbers(open_store(tmp_path, clock), 1) == [0]
+
+
+@pytest.mark.parametrize("error_s", [None, -2 * 86_400])
+def test_setting_the_clock_after_a_crash_loop_keeps_this_boots_frames(tmp_path, error_s):
+    clock = Clock()
+    for number in range(131):
+        clock.error_s = error_s if number == 130 else 0.0
+        (store := open_store(tmp_path, clock)).add_requests([create_request(number)])
+    clock.wall_s, clock.error_s = clock.wall_s + 2 * 86_400, 0.0
+    store.delete_expired()
+    assert list_kept_numbers(store, 131) == [130]
+
+
+@pytest.mark.parametrize("error_s", [0, 2 * 86_400], ids=["parked", "clock_ahead"])
+def test_server_deletes_old_frames_once_a_coordinator_confirms_the_time(tmp_path, error_s):
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        token = server.request_token(create_images(1))
+        server.stop()
+    (index,) = (tmp_path / "frames").glob("*.records")
+    with index.open("r+b") as file:
+        file.seek(8)  # the segment's wall time
+        file.write(struct.pack("<d", time.time() - 2 * 86_400))
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        server.shared_state.record_coordinator_time(time.time() - error_s)
+        assert server.post_labels({"token": token, "label": 0})["accepted"] == bool(error_s)
+        assert index.exists() == bool(error_s)
 
 
 @pytest.mark.parametrize("is_clean_stop", [False, True])

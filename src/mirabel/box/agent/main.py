@@ -272,6 +272,7 @@ async def serve_agent(
         client = hooks.create_client(
             session, urls, read_credential(config.credential_file), timeout_s
         )
+        client.on_coordinator_time = shared_state.record_coordinator_time
         context = AgentContext(config, model, shared_state, hooks, client, budget, DiskThread())
         async with asyncio.TaskGroup() as tasks:
             await Agent(context, channel, meter, tasks).run()

@@ -111,5 +111,6 @@ def _open_frames(config: BoxConfig, model: Model, shared_state: SharedState) -> 
     if (settings := config.server.stored_frames) is None:
         remove_frames(config.data_dir)
         return None
-    create_store = functools.partial(FrameStore, config.data_dir, settings, model.spec.input_bytes)
+    arguments = (settings, model.spec.input_bytes, shared_state.read_coordinator_clock)
+    create_store = functools.partial(FrameStore, config.data_dir, *arguments)
     return FrameQueue(create_store, shared_state.wake_server)

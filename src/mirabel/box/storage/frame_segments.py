@@ -26,8 +26,8 @@ INDEX_SUFFIX, DATA_SUFFIX = ".records", ".data"
 FORMAT_1_INDEX_SUFFIX = ".index"
 # Against `bytes_max` a record counts as this much, which bounds the memory of `Segment.hashes`.
 RECORD_CHARGE_BYTES = 256
+SET_CLOCK_MIN_S = 978_307_200.0  # the year 2001; a clock that was never set starts in 1970 or 2000
 
-_SET_CLOCK_MIN_S = 978_307_200.0  # the year 2001; a clock that was never set starts in 1970 or 2000
 _HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the first record
 _RECORD, _FORMAT_1_RECORD = struct.Struct("<QBbHqqqIQ"), struct.Struct("<QBbHqqqI")
 _FORMATS = {INDEX_SUFFIX: (4, _RECORD), FORMAT_1_INDEX_SUFFIX: (1, _FORMAT_1_RECORD)}
@@ -79,7 +79,7 @@ class Segment:
     @property
     def uses_wall_clock(self) -> bool:
         """Return False if the segment's age is known only from the uptime."""
-        return self.is_from_earlier_boot and self.started_at_s >= _SET_CLOCK_MIN_S
+        return self.is_from_earlier_boot and self.started_at_s >= SET_CLOCK_MIN_S
 
     def count_bytes(self) -> int:
         return self.data_bytes + RECORD_CHARGE_BYTES * self.record_count

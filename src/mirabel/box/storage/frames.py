@@ -3,6 +3,9 @@
 The store is a directory of segments, each of which is deleted whole. No answer waits for an fsync.
 The store's uptime is the time for which it has been open, summed over all boots. Every file's name
 is an uptime, so a boot continues from the greatest.
+
+Only wall clocks measure the time for which the box was off. Of the box's and a coordinator's, the
+later one dates a segment and the earlier one expires it, so one wrong clock deletes nothing.
 """
 
 import contextlib
@@ -26,6 +29,7 @@ from mirabel.box.storage.frame_segments import (
     FORMAT_1_INDEX_SUFFIX,
     INDEX_SUFFIX,
     RECORD_CHARGE_BYTES,
+    SET_CLOCK_MIN_S,
     Record,
     Segment,
 )
@@ -39,7 +43,7 @@ logger = logging.getLogger(__name__)
 NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 _SEGMENT_COUNT = 16
-_BOOT_SEGMENT_COUNT_MAX = 128  # from this many segments on, a boot continues the newest
+_BOOT_SEGMENT_COUNT_MAX = 128  # from this many segments on, a boot may continue the newest
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
 _RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a failure may be slow
@@ -88,12 +92,14 @@ class FrameStore:
         data_dir: Path,
         settings: FrameSettings,
         row_bytes: int,
+        read_coordinator_clock: Callable[[], float | None] = lambda: None,
         read_wall_clock: Callable[[], float] = time.time,
         read_monotonic_clock: Callable[[], float] = _read_boot_clock,
     ) -> None:
         self._directory = data_dir / "frames"
         self._settings = settings
         self._row_bytes = row_bytes
+        self._read_coordinator_clock = read_coordinator_clock
         self._read_wall_clock = read_wall_clock
         self._read_monotonic_clock = read_monotonic_clock
         self._directory.mkdir(mode=0o700, exist_ok=True)
@@ -178,7 +184,7 @@ class FrameStore:
         self._append_records(self._get_open_segment(), marks, b"")
 
     def delete_expired(self) -> None:
-        """Delete the segments whose age is `expiry_s`, by the wall clock or by the uptime."""
+        """Delete the segments whose age is `expiry_s`, by both wall clocks or by the uptime."""
         self._follow_wall_clock()
         for segment in list(filter(self._is_expired, self._segments)):
             self._delete_segment(segment)
@@ -232,16 +238,21 @@ class FrameStore:
 
     def _get_age_s(self, segment: Segment) -> float:
         uptime_age_s = round(self._read_uptime() - segment.started_at_uptime_s, 3)
-        if not segment.uses_wall_clock:
+        if not segment.uses_wall_clock or (now_s := self._read_coordinator_clock()) is None:
             return uptime_age_s
-        return max(uptime_age_s, self._read_wall_clock() - segment.started_at_s)
+        if SET_CLOCK_MIN_S <= (box_time_s := self._read_wall_clock()) < now_s:
+            now_s = box_time_s
+        return max(uptime_age_s, now_s - segment.started_at_s)
+
+    def _read_later_clock(self) -> float:
+        return max(self._read_wall_clock(), self._read_coordinator_clock() or -math.inf)
 
     def _is_expired(self, segment: Segment) -> bool:
         return self._get_age_s(segment) >= self._settings.expiry_s
 
     def _follow_wall_clock(self) -> None:
         """When the clock is set, correct the times that this boot or an unset clock wrote."""
-        offset_s = self._read_wall_clock() - self._read_uptime()
+        offset_s = self._read_later_clock() - self._read_uptime()
         for segment in self._segments:
             if segment.uses_wall_clock or not segment.is_loaded:
                 continue
@@ -279,15 +290,16 @@ class FrameStore:
 
     def _get_open_segment(self) -> Segment:
         """A boot starts a segment, since setting the clock corrects only this boot's segments."""
-        settings, wall_time_s = self._settings, self._read_wall_clock()
+        settings, wall_time_s = self._settings, self._read_later_clock()
         number = round(1000 * self._read_uptime())
         if self._segments:
             newest = self._segments[-1]
             age_s = max(self._get_age_s(newest), abs(wall_time_s - newest.started_at_s))
             has_many_segments = len(self._segments) >= _BOOT_SEGMENT_COUNT_MAX
+            may_continue = has_many_segments and self._read_coordinator_clock() is not None
             if (
                 newest is not self._failed_segment
-                and (has_many_segments or not newest.is_from_earlier_boot)
+                and (may_continue or not newest.is_from_earlier_boot)
                 and age_s * _SEGMENT_COUNT < settings.expiry_s
                 and newest.count_bytes() * _SEGMENT_COUNT < settings.bytes_max
                 and newest.is_appendable()
