@@ -1,4 +1,4 @@
-"""A read needs only a majority of the replicas, so a slow etcd leader does not delay it."""
+"""A slow etcd leader delays no read, which needs only a majority, and stops no write for good."""
 
 import asyncio
 import contextlib
@@ -72,3 +72,23 @@ def test_majority_serves_reads_beside_a_slow_leader_behind_a_proxy(tmp_path):
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: can_read(follower), 20)
         assert can_read(follower)
+
+
+def can_write(replica, value):
+    with contextlib.suppress(UnavailableError):
+        current_value, revision = replica.call("read_value", "version")
+        if current_value != value:
+            replica.call("write_value", "version", revision, value)
+        return current_value == value
+    return False
+
+
+@pytest.mark.cluster
+def test_majority_confirms_writes_beside_a_slow_leader_behind_a_proxy(tmp_path):
+    with create_replicas(tmp_path) as replicas, DelayedNetwork(replicas) as network:
+        leader, follower, _ = replicas
+        start_replicas(replicas)
+        move_leadership(replicas, leader)
+        follower.write_value("value-20")
+        network.slow_replica = leader
+        wait_until(lambda: can_write(follower, "value-21"), 20)
