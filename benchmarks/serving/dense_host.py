@@ -1,18 +1,19 @@
-"""On-time answers, late requests and CPU time per request of `mirabel run`, by interval.
+"""On-time answers, late requests and CPU time per answer of `mirabel run`, by interval.
 
     taskset -c 0-1 python benchmarks/serving/dense_host.py --boxes 90
     taskset -c 0-1 python benchmarks/serving/dense_host.py --boxes 70 --hog-at-s 20
-    python benchmarks/serving/dense_host.py --scenario rate_steps --interval-s 20
+    python benchmarks/serving/dense_host.py --scenario benchmarks/serving/uneven_surges.toml
 
 Without a scenario, three boxes in ten surge from the fifth second on. Further options go to
-`mirabel run`. Run it as root.
+`mirabel run`. Run it as root. The output ends with a summary, in which the surge is the intervals
+with nearly the highest offered rate.
 """
 
 import argparse
+import contextlib
 import functools
 import itertools
 import json
-import math
 import os
 import sys
 import tempfile
@@ -25,12 +26,14 @@ import psutil
 from stalls import DEADLINE_MS, count_causes, play_run, read_stalls
 
 from mirabel.box.serving.priority import raise_priority
-from mirabel.harness.history.events import ManifestObservation, ResourceSample, read_events
+from mirabel.harness.history.events import ManifestObservation, read_events
 from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 
 HOG_PRIORITY, SAMPLER_PRIORITY = 40, 2
 HOG_DURATION_S = 2
-ROLES = ("server", "agent", "trainer")
+BOX_ROLES = ("server", "agent", "trainer")
+ROLES = (*BOX_ROLES, "supervisor", "generator", "coordinator", "runner")
+SURGE_RATE_FRACTION = 0.9
 SURGE_SCENARIO = """
 name = "dense_host"
 duration_s = 40
@@ -57,24 +60,54 @@ def occupy_core(core, start_s, clock):
         pass
 
 
-def read_cpu_time(pid):
-    """Return the CPU time of all threads of `pid`, from its POSIX CPU clock."""
-    try:
-        return time.clock_gettime(~pid << 3 | 2)
-    except OSError:
-        return math.nan
+def list_descendants(pid):
+    children = []
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            children += map(int, path.read_text().split())
+    return [pid, *itertools.chain.from_iterable(map(list_descendants, children))]
+
+
+def find_harness_roles():
+    """Return the role of the runner's process and of its children: the launcher, and its forks."""
+    siblings = psutil.Process().parent().children()
+    runner = next(item for item in siblings if is_run(item))
+    roles = {item.pid: "generator" if is_run(item) else "runner" for item in runner.children()}
+    return roles | {runner.pid: "runner"}
+
+
+def is_run(process):
+    return process.cmdline()[1:4] == ["-m", "mirabel", "run"]
+
+
+def find_node_roles(directory):
+    nodes, roles = json.loads((directory / "cluster" / "cluster.json").read_text()), {}
+    for node in nodes["coordinators"]:
+        for pid in node["pids"][:1]:
+            roles |= dict.fromkeys(list_descendants(pid), "coordinator")
+    for box in nodes["boxes"]:
+        roles |= dict.fromkeys(box["pids"], "supervisor")
+        roles |= {box[f"{role}_pid"]: role for role in BOX_ROLES if box[f"{role}_pid"]}
+    return roles
 
 
 def record_cpu_times(directory, interval_s, clock):
     """Append the totals of each role, and the cores' stolen and idle time, at each interval."""
     raise_priority(0, SAMPLER_PRIORITY)
-    boxes = json.loads((directory / "cluster" / "cluster.json").read_text())["boxes"]
+    roles, cpu_times_s = find_harness_roles(), {}
     with (directory / "cpu_times").open("w", buffering=1) as file:
         for index in itertools.count():
             sleep_until(clock, index * interval_s)
-            totals_s = [sum(read_cpu_time(box[f"{role}_pid"]) for box in boxes) for role in ROLES]
-            times_s = np.array([(core.steal, core.idle) for core in psutil.cpu_times(percpu=True)])
-            print(*totals_s, *times_s[list(os.sched_getaffinity(0))].sum(axis=0), file=file)
+            cores = [(item.steal, item.idle + item.iowait) for item in psutil.cpu_times(True)]
+            with contextlib.suppress(OSError):  # the cluster has stopped
+                roles |= find_node_roles(directory)
+            totals_s = dict.fromkeys(ROLES, 0.0)
+            for pid, role in roles.items():
+                with contextlib.suppress(OSError):  # a dead process keeps its last reading
+                    cpu_times_s[pid] = time.clock_gettime(~pid << 3 | 2)  # its POSIX CPU clock
+                totals_s[role] += cpu_times_s.get(pid, 0.0)
+            core_times_s = np.array(cores)[list(os.sched_getaffinity(0))].sum(axis=0)
+            print(*totals_s.values(), *core_times_s, file=file)
 
 
 def read_outcomes(directory):
@@ -90,32 +123,57 @@ def read_outcomes(directory):
     return counts[: np.flatnonzero(counts.any(axis=1))[-1] + 1], np.concatenate(late)
 
 
-def print_intervals(directory, counts, events, interval_s):
-    cpu_times_s = np.diff(np.loadtxt(directory / "cpu_times"), axis=0)
-    samples = [item for item in events.get_events(ResourceSample) if item.group == "generator"]
+def print_row(name, counts, cpu_times_s, duration_s):
+    correct, wrong, refused, late, lost, unreachable = counts
+    *roles_s, stolen_s, idle_s = cpu_times_s
+    total_s = duration_s * len(os.sched_getaffinity(0))
+    costs_s = [*roles_s, total_s - sum(cpu_times_s)]
     print(
-        "from s  offered/s  on time/s  refused %    late  lost  "
-        "us/request: server  agent  trainer  generator  stolen %  idle %"
+        f"{name:>6}{counts.sum() / duration_s:10.0f}{(correct + wrong) / duration_s:10.0f}"
+        f"{100 * refused / counts.sum():9.2f}{late:8}{lost + unreachable:7} |"
+        + "".join(f"{1e6 * cost_s / max(correct + wrong, 1):8.1f}" for cost_s in costs_s)
+        + f" |{100 * stolen_s / total_s:8.2f}{100 * idle_s / total_s:6.1f}"
     )
-    for index, (*roles_s, stolen_s, idle_s) in enumerate(cpu_times_s[: len(counts) // interval_s]):
-        start_s = index * interval_s
-        row = counts[start_s : start_s + interval_s].sum(axis=0)
-        correct, wrong, refused, late, lost, unreachable = row
-        cores = [item.cpu_cores for item in samples if 0 < item.time_s - start_s - 2 <= interval_s]
-        costs_us = 1e6 * np.array([*roles_s, interval_s * np.mean(cores or np.nan)]) / row.sum()
-        total_s = interval_s * len(os.sched_getaffinity(0))
-        print(
-            f"{start_s:6}{row.sum() / interval_s:11.0f}{(correct + wrong) / interval_s:11.0f}"
-            f"{100 * refused / row.sum():11.2f}{late:8}{lost + unreachable:6}"
-            + "{:20.0f}{:7.0f}{:9.0f}{:11.0f}".format(*costs_us)
-            + f"{100 * stolen_s / total_s:10.2f}{100 * idle_s / total_s:8.1f}"
-        )
 
 
-def print_late_requests(directory, late, offered_count):
+def print_header():
+    names = "".join(f"{role[:7]:>8}" for role in (*ROLES, "other"))
+    print(f"from s offered/s on time/s refused%    late   lost |{names} | stolen% idle%")
+
+
+def read_intervals(directory, counts, interval_s):
+    """Return the counts by outcome and the CPU times of each whole interval."""
+    cpu_times_s = np.diff(np.loadtxt(directory / "cpu_times"), axis=0)[: len(counts) // interval_s]
+    counts = counts[: len(cpu_times_s) * interval_s].reshape(len(cpu_times_s), interval_s, -1)
+    return counts.sum(axis=1), cpu_times_s
+
+
+def print_intervals(counts, cpu_times_s, interval_s):
+    print("The middle columns are microseconds of CPU time per on-time answer.")
+    print_header()
+    for index, row in enumerate(zip(counts, cpu_times_s, strict=True)):
+        print_row(index * interval_s, *row, interval_s)
+
+
+def print_totals(counts, cpu_times_s, interval_s):
+    offered = counts.sum(axis=1)
+    is_surge = offered >= SURGE_RATE_FRACTION * offered.max()
+    print_header()
+    for name, rows in (("surge", is_surge), ("all", offered > 0)):
+        print_row(name, counts[rows].sum(0), cpu_times_s[rows].sum(0), interval_s * rows.sum())
+    shares = 100 * cpu_times_s[is_surge, -2:] / interval_s / len(os.sched_getaffinity(0))
+    print(
+        f"worst interval of the surge: {shares[:, 1].min():.1f}% idle, "
+        f"{shares[:, 0].max():.2f}% stolen"
+    )
+
+
+def print_late_requests(directory, late, counts):
+    offered_count = counts.sum()
     durations_ms = 1000 * np.diff(read_stalls(directory)[:, 1:])
     print(
         f"late: {len(late)} of {offered_count} ({len(late) / offered_count:.4%}); "
+        f"lost: {counts[:, Outcome.LOST :].sum()}; "
         f"stalls over 20 ms: {(durations_ms > 20).sum()}, the longest "
         f"{durations_ms.max(initial=0):.0f} ms"
     )
@@ -129,12 +187,15 @@ def print_rounds(events):
         item.manifest.round: item.manifest for item in events.get_events(ManifestObservation)
     }
     for number, manifest in sorted(manifests.items()):
-        absent = {reason: len(boxes) for reason, boxes in manifest.absent.items()}
-        if manifest.updates or manifest.rejected:
+        reasons = {box: reason for reason, boxes in manifest.absent.items() for box in boxes}
+        if following := manifests.get(number + 1):
+            items = following.previously_absent.items()
+            reasons |= {box: reason for reason, boxes in items for box in boxes}
+        reasons |= {item.box_id: f"rejected: {item.reason}" for item in manifest.rejected}
+        if manifest.updates or reasons:
             print(
                 f"round {number}: {manifest.status} after {manifest.commit_delay_s:.1f} s, "
-                f"{len(manifest.updates)} updates counted, rejected "
-                f"{dict(Counter(item.reason for item in manifest.rejected))}, absent {absent}"
+                f"{len(manifest.updates)} updates counted; {dict(Counter(reasons.values()))}"
             )
 
 
@@ -159,13 +220,15 @@ def main():
         output = (directory / "output.log").read_text()
         if not (directory / "summary.json").exists():
             sys.exit(output[-2000:])
+        counts, late = read_outcomes(directory)
+        intervals = (*read_intervals(directory, counts, arguments.interval_s), arguments.interval_s)
+        print_intervals(*intervals)
         for line, details in itertools.pairwise(output.splitlines()):
             if line.startswith(("P2  ", "P3  ", "P4  ", "P5  ", "load  ")):
                 print(*line.split()[:2], details.strip())
-        (counts, late), events = read_outcomes(directory), read_events(directory)
-        print_rounds(events)
-        print_intervals(directory, counts, events, arguments.interval_s)
-        print_late_requests(directory, late, counts.sum())
+        print_rounds(read_events(directory))
+        print_totals(*intervals)
+        print_late_requests(directory, late, counts)
         if arguments.hog_at_s:
             rows = counts[arguments.hog_at_s :][:14]
             percentages = 100 * rows[:, : Outcome.WRONG + 1].sum(axis=1) / rows.sum(axis=1)
