@@ -32,6 +32,7 @@ on, nothing is promised, and `enroll` asks. The fleet's size now only selects a 
 | On for `init` with no box | Rejected: that is the default of `init`, and fleets of any size are then built by `enroll` |
 | After `off`, withhold the versions before it | At first not built, since a rollback, or version 1 from elsewhere, defeats it. But then an upgrade gave later boxes every one-box delta that 0.4.0 had withheld (3 of 3, on real processes). Now one rule does it: a box that a small step's manifest omits gets no file from that round or before, except the current models |
 | Refuse a rollback to a model that is withheld from a later box | Built, with `--accept-small-steps` to overrule it, since a rollback is the remedy for a bad model |
+| Judge a rollback by the stored versions alone | It missed pruned small steps. Now a pruned gap after the target counts as one, unless the head says that the fleet never had any |
 | End the confirmation once those versions are pruned | Not built: version 1 is always stored, and a rollback or canary can keep a small step's model current |
 
 ## Migration

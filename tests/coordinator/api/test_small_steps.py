@@ -331,3 +331,24 @@ async def test_version_1_stays_withheld_after_the_small_steps_are_pruned(replica
     await remove_setting(replica)
     digest = compute_digest(replica.config.initial_model_file.read_bytes())
     assert await list_statuses(replica, "b", [digest]) == [404, 404]
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_rollback_across_pruned_small_steps_needs_a_confirmation(
+    replica, monkeypatch, is_upgraded
+):
+    monkeypatch.setattr("mirabel.coordinator.protocol.records.RETAINED_VERSION_COUNT", 4)
+    await commit_step(replica, "a")
+    if not is_upgraded:
+        await run_command(replica, "small-steps", "off")
+    for _ in range(5):
+        await commit_step(replica, "abc")
+    if is_upgraded:
+        await remove_setting(replica)
+        await run_command(replica, "small-steps", "off")
+    await replica.stop()
+    await replica.start()
+    await send_report(replica, "b")
+    with pytest.raises(OperationError, match="--accept-small-steps"):
+        await run_command(replica, "rollback", "1")
+    await run_command(replica, "rollback", "6")  # no version since then is pruned

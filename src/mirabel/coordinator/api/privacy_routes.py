@@ -38,7 +38,7 @@ class PrivacyRoutes:
         head, _ = await self._replica.head_store.read_existing_head()
         return SmallStepsState(
             shares_small_steps=self._small_steps.is_shared(head),
-            has_small_steps=await self._small_steps.has_small_steps(head),
+            has_small_steps=bool(await self._small_steps.has_small_steps(head)),
             is_stored=head.shares_small_steps is not None,
         )
 

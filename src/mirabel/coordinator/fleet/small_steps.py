@@ -6,10 +6,11 @@ then gets no file from that round or an earlier one, unless the current version 
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter
 
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.coordinator.storage.blobs import BlobKey
@@ -31,12 +32,16 @@ class SmallSteps:
     def is_shared(self, head: Head) -> bool:
         return self._settings.resolve_small_steps(head.shares_small_steps)
 
-    async def has_small_steps(self, head: Head) -> bool:
+    async def has_small_steps(self, head: Head) -> bool | None:
+        """Return `None` if no stored version has one, but a release before 0.5.0 pruned others."""
         if self.is_shared(head):
             return head.current.version > 1
         if head.has_earlier_small_steps is not None:
             return head.has_earlier_small_steps
-        return bool(await self._read_fleet_ids(head))
+        if await self._read_fleet_ids(head):
+            return True
+        catalog = await self._replica.archive.read_catalog(head)
+        return None if _has_pruned_steps(catalog, 1) else False
 
     async def is_file_withheld(self, head: Head, key: BlobKey, box_id: str) -> bool:
         if self.is_shared(head) or head.has_earlier_small_steps is False:
@@ -53,15 +58,21 @@ class SmallSteps:
         """Refuse to make a model current that a small step keeps from one of `box_ids`."""
         if self.is_shared(head) or head.has_earlier_small_steps is False:
             return
-        old = (await self._replica.archive.read_catalog(head)).find_version(version)
+        catalog = await self._replica.archive.read_catalog(head)
+        old = catalog.find_version(version)
         keys = {item.model for item in old.models.values()} if old else set()
         keys -= {item.model for item in head.current.models.values()}
+        remedy = "roll back to a later version, or run `mirabel rollback` with --accept-small-steps"
+        if keys and _has_pruned_steps(catalog, version):
+            raise CommandRefusedError(
+                f"the pruned versions after version {version} may have steps of one or two boxes, "
+                f"whose sum a later box could derive; {remedy}"
+            )
         for number, ids in (await self._read_fleet_ids(head)).items():
             if any(key.round <= number for key in keys) and (later_ids := box_ids - ids):
                 raise CommandRefusedError(
                     f"box {min(later_ids)} is not on record for round {number}, and could derive a "
-                    f"step of one or two boxes from version {version}; roll back to a later "
-                    "version, or run `mirabel rollback` with --accept-small-steps"
+                    f"step of one or two boxes from version {version}; {remedy}"
                 )
 
     async def _read_fleet_ids(self, head: Head) -> FleetIds:
@@ -82,6 +93,14 @@ class SmallSteps:
                         self._fleet_ids.pop(number, None)
                 self._scanned_command_count = head.command_count
             return self._fleet_ids
+
+
+def _has_pruned_steps(catalog: Catalog, version: int) -> bool:
+    """Return whether a model after `version` is pruned. A restore's gap changes no model."""
+    return any(
+        version <= first.version < second.version - 1 and first.model.digest != second.model.digest
+        for first, second in itertools.pairwise(catalog.versions)
+    )
 
 
 def _lists_small_step(manifest: Manifest) -> bool:

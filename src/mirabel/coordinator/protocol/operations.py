@@ -90,7 +90,7 @@ class Operations:
     async def set_small_steps(
         self,
         is_shared: bool,
-        has_small_steps: Callable[[Head], Awaitable[bool]],
+        has_small_steps: Callable[[Head], Awaitable[bool | None]],
         precondition: Precondition = NO_PRECONDITION,
     ) -> None:
         """Set `shares_small_steps`. A close that read the previous value fails its swap."""
