@@ -26,3 +26,9 @@ An `enroll` that reached no replica removes its intent: a restore often follows 
 
 Four more fsyncs on the operator's machine for each such command. If a restore follows an unresolved `enroll` that never took effect, the box
 must be enrolled again. Records of 0.3.0 and older hold only a generation, so `status` asks to repeat their command.
+
+## Other directories
+
+A restore read only its own directory, so it silently revived a box that another copy had revoked. No directory can know of its copies.
+Refusing every old credential would mean enrolling thousands of buses again, and the boxes are no witnesses, since a revoked one
+would not tell. So `restore` refuses until the operator names the other copies, whose records and intents it then imports, or states that there are none.

@@ -17,6 +17,8 @@ from tests.support.waiting import wait_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 
+RESTORE = ("restore", "--no-other-records")
+
 
 def read_model_pointer(cluster, credential):
     client = OperatorClient(cluster.layout.operator_config_file, credential=credential)
@@ -48,13 +50,13 @@ def test_restore_keeps_weights_and_revocations_and_reuses_no_number(tmp_path, co
         invoke_command("backup", backup_file, "--data-dir", tmp_path)
         last_state = client.roll_back(1)
         with pytest.raises(InputError, match="is not empty"):
-            invoke_command("restore", backup_file, "--data-dir", tmp_path)
+            invoke_command(*RESTORE, backup_file, "--data-dir", tmp_path)
     data_directory.rename(tmp_path / "old-data")
 
     with pytest.raises(InputError, match="first_version = 2 must exceed"):
-        invoke_command("restore", backup_file, "--data-dir", tmp_path, "--first-version", 2)
+        invoke_command(*RESTORE, backup_file, "--data-dir", tmp_path, "--first-version", 2)
     assert_damaged_backups_are_refused(backup_file, tmp_path)
-    invoke_command("restore", backup_file, "--data-dir", tmp_path)
+    invoke_command(*RESTORE, backup_file, "--data-dir", tmp_path)
     if coordinator_count > 1:  # one replica keeps the previous cluster's disk, with a longer log
         copy_directory(tmp_path / "old-data/coordinator-0", data_directory / "coordinator-0")
     with LocalCluster(tmp_path) as cluster:
@@ -79,7 +81,7 @@ def test_a_replica_that_is_restarted_after_a_restore_starts_from_the_backup(tmp_
         wait_until(lambda: not cluster.read_nodes().get_node(node.id).pids)
         shutil.rmtree(node.data_dir)
         invoke_command(
-            "restore", tmp_path / "fleet.zip", "--data-dir", tmp_path, "--first-version", 50
+            *RESTORE, tmp_path / "fleet.zip", "--data-dir", tmp_path, "--first-version", 50
         )
         invoke_command("restart", node.id, "--data-dir", tmp_path)
         assert client.roll_back(1).model.version == 51
@@ -93,7 +95,7 @@ def assert_damaged_backups_are_refused(backup_file, fleet_directory):
             altered.writestr(name, b"other" if name.endswith(".model") else source.read(name))
     for path, message in ((truncated_file, "cannot read"), (altered_file, "does not match")):
         with pytest.raises(InputError, match=message):
-            invoke_command("restore", path, "--data-dir", fleet_directory)
+            invoke_command(*RESTORE, path, "--data-dir", fleet_directory)
 
 
 def test_secret_and_authority_rotate_through_rolling_restarts(tmp_path):

@@ -164,7 +164,7 @@ def assert_fleet_resumes(root, name):
 def assert_backup_restores(root, name, fleet):
     expected = read_expected(root / name)
     shutil.rmtree(fleet / "data")
-    invoke_command("restore", root / name / "backup.zip", "--data-dir", fleet)
+    invoke_command("restore", "--no-other-records", root / name / "backup.zip", "--data-dir", fleet)
     with LocalCluster(fleet) as cluster:
         assert_history_and_credentials(cluster, expected)
         [version] = assert_same_answers(cluster, expected)

@@ -318,7 +318,7 @@ class FaultSchedule:
         for fault in faults:
             await cluster.prepare_disk(fault, "empty")
             await replace_directory(None, cluster.directory / "records" / fault.node_id)
-        await cluster.run_command("restore", path, options=())
+        await cluster.run_command("restore", path, options=("--no-other-records",))
         await asyncio.gather(*map(cluster.start_node, faults))
         await self._wait_for_replicas()
         await cluster.run_command("resume")

@@ -122,6 +122,19 @@ def create_replica_client(layout: FleetLayout) -> OperatorClient:
     return OperatorClient(layout.operator_config_file, credential=credential)
 
 
+def import_records(layout: FleetLayout, other: FleetLayout) -> None:
+    """Make `layout` restore the changes, finished or not, of commands that ran with `other`."""
+    source, destination = other.operator_config_file, layout.operator_config_file
+    for item in (other, layout):
+        if not item.operator_config_file.is_file():
+            raise InputError(f"{item.directory} has no operator/config.toml")
+    ChangeRecords(destination).import_records(ChangeRecords(source))
+    log = IntentLog(destination)
+    for intent in {*IntentLog(source).read_intents().values()} - {*log.read_intents().values()}:
+        with log.record_intent(intent):
+            pass
+
+
 def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int | None) -> int:
     """Point each coordinator's configuration at a copy of the backup, and return the new version.
 

@@ -5,7 +5,7 @@ import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 
@@ -28,6 +28,19 @@ class ChangeRecords:
         self._directory = operator_config_file.parent
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
         self._lock_file = operator_config_file.with_name(".records.lock")
+
+    def import_records(self, other: Self) -> None:
+        """Add what another directory of this fleet recorded. Either one turns small steps off."""
+        for box_id, record in other.read_boxes().items():
+            self.write_box(box_id, record)
+        for box_id, generation in other.read_box_generations().items():
+            _advance_generation(self._generation_directory / box_id, generation)
+        for role in ("viewer", "operator"):
+            self.write_generation(role, other.read_generation(role))
+        if tasks := other.read_tasks():
+            self.write_tasks(tasks)
+        if other.read_small_steps() is False:
+            self.write_small_steps(False)
 
     def write_box(self, box_id: str, record: BoxSnapshot) -> None:
         with self._lock_records():

@@ -2,17 +2,21 @@
 
 import asyncio
 import errno
+import shutil
 import signal
 import sys
 
 import pytest
 
 from mirabel.cluster.backups import write_backup
-from mirabel.cluster.intents import IntentLog
+from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.operator_client import OperatorClient
-from mirabel.common.errors import OperationError
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.api.revocation_sync import RevocationSync
+from mirabel.coordinator.config import CoordinatorConfig
 from tests.coordinator.api.test_publishing import run_command
+from tests.support.commands import invoke_command
 from tests.support.coordinators import restore_replica
 
 COMMANDS = {
@@ -169,3 +173,29 @@ async def test_status_asks_to_repeat_a_command_that_0_3_0_recorded(replica, cred
     assert "repeat `revoke` or `enroll`: a" in await list_warnings(replica)
     await run_command(replica, "revoke", "a")
     assert "repeat `revoke`" not in await list_warnings(replica)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+async def test_restore_revives_nothing_that_another_directory_changed(
+    replica, credentials, tmp_path_factory, is_interrupted
+):
+    directory, other = replica.layout.directory, tmp_path_factory.mktemp("other")
+    shutil.copytree(directory / "operator", other / "operator")
+    commands = [("small-steps", "off"), COMMANDS["viewer"], COMMANDS["revoke"]]
+    for arguments in commands[:1] if is_interrupted else commands:
+        await asyncio.to_thread(invoke_command, *arguments, "--data-dir", other)
+    if is_interrupted:
+        with IntentLog(other / "operator/config.toml").record_intent(Intent("box", "a", True)):
+            pass
+    await replica.stop_and_delete_data()
+    arguments = ("restore", directory / "backup.zip", "--data-dir", directory)
+    with pytest.raises(InputError, match="--records-from"):
+        invoke_command(*arguments)
+    with pytest.raises(InputError, match=r"has no operator/config\.toml"):
+        invoke_command(*arguments, "--records-from", other / "operator")
+    await asyncio.to_thread(invoke_command, *arguments, "--records-from", other)
+    replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
+    await replica.start()
+    assert not await is_accepted(replica, credentials["revoke"])
+    assert await is_accepted(replica, credentials["viewer"]) == is_interrupted
+    assert not (await run_command(replica, "small-steps"))["shares_small_steps"]

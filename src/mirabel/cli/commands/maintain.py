@@ -80,10 +80,34 @@ def restore_fleet(
             min=1, max=2**53, help="Above every version and round so far. Default: the Unix time."
         ),
     ] = None,
+    other_directories: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--records-from",
+            metavar="DIRECTORY",
+            help="Another copy of the fleet's directory that ran commands. Repeatable.",
+        ),
+    ] = None,
+    has_no_other_records: Annotated[
+        bool,
+        typer.Option(
+            "--no-other-records", help="No other copy has run a command since the backup."
+        ),
+    ] = False,
 ) -> None:
     """Make the coordinators start again from a backup, with no version number reused."""
-    from mirabel.cluster.backups import prepare_restore
+    from mirabel.cluster.backups import import_records, prepare_restore
 
+    question = f"Did every command since the backup run with {data_dir}?"
+    is_stated = other_directories or has_no_other_records
+    if not (is_stated or (sys.stdin.isatty() and typer.confirm(question, err=True))):
+        raise InputError(
+            "a restore would undo the revocations and `small-steps off` of any other copy of "
+            f"{data_dir}; name each with --records-from, or pass --no-other-records. If a copy "
+            "is lost, repeat its commands before `mirabel resume`"
+        )
+    for directory in other_directories or ():
+        import_records(FleetLayout(data_dir), FleetLayout(directory))
     version = prepare_restore(FleetLayout(data_dir), backup_file, first_version)
     print(f"The coordinators will start frozen, with the backup's weights as version {version}.")
     print("Local cluster: run `mirabel up`. Separate machines: copy each coordinator's directory")
