@@ -96,7 +96,12 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
   histories, exactly. Comparing attributes instead would refuse caches, and maps that are stored for plotting.
 - `len(x)` must return an integer, which fixes the row count of a capture. Such a module trains under `vmap`.
 - TorchScript modules and operators outside the list lose INT8.
-- A backbone in NumPy cannot be captured, so it keeps its probes.
+- A backbone in NumPy cannot be captured. It first kept its probes, which missed `8 * rows if 92 < rows.mean() < 93`. Now it is served one row a pass,
+  and the probes of extreme rows are deleted. Only the built-in perceptron gets batches.
+- The digest missed a changed threshold in a `torch.jit.script` function, which an export inlines: the old graph was served. A dispatch mode now
+  shows the recorder those calls. Digests of ordinary modules are unchanged.
+- State was checked only at certification, and only on noise. Every load without a graph now checks it, and every pass compares the module's
+  attributes and tensor revisions with a snapshot. After a write that the probes did not show to be harmless, each row gets a fresh module.
 - A server still imports PyTorch, to compare each version with the module. `runtime/certificates.py` runs a stored
   graph without it.
 
@@ -106,8 +111,10 @@ A probe put one NaN at each of 192 positions, before each of 41 functions. ONNX 
 and so did masked attention, through its maximum. Activations, normalisations and fused convolutions kept all. Rounding to INT8 turns NaN and infinity into numbers.
 
 `runtime/onnx_nans.py` rewrites a graph when its session is built, after INT8 has chosen its values. So stored graphs are covered, and no range changes its name.
-It checks only what follows a root, logarithm, power, division by a row's values or infinite constant. ResNet-18, MobileNetV3, EfficientNet-B0, ViT-tiny and
-ConvNeXt get no node, in either precision. ConvNeXt V2 in INT8 goes from 539 nodes to 590; its speed was not measured. The pass takes 0.4 to 11 ms of CPU time a session.
+It checks only what follows a root, logarithm, power, division by a row's values, infinite constant or possible overflow.
+`runtime/onnx_bounds.py` finds the last by upper bounds of each value's magnitude, from the version's weights and inputs of up to 1e12; larger ones are refused.
+Before that, 8 of 8 overflowing cases got an answer. ResNet-18, MobileNetV3, EfficientNet-B0, ViT-tiny and
+ConvNeXt get no node, in either precision. ConvNeXt V2 in INT8 goes from 539 nodes to 590; its speed was not measured. The pass takes up to 15 ms of CPU time a session.
 
 | Option | Why not |
 | --- | --- |

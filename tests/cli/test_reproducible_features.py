@@ -41,6 +41,10 @@ def create_brightening_backbone(spec):
     return wrap_backbone(spec, lambda rows: 8 * rows if rows.max() < -100 else rows)
 
 
+def create_rarely_dependent_backbone(spec):
+    return wrap_backbone(spec, lambda rows: 8 * rows if 92 < rows.mean() < 93 else rows)
+
+
 def test_dependence_that_affects_only_an_extreme_row_is_refused(tmp_path):
     inputs = np.arange(-110, 50, 10, np.float32).repeat(784).reshape(16, 784)
     np.savez(tmp_path / "data.npz", inputs=inputs, labels_kind=np.arange(16) % 2)

@@ -61,7 +61,10 @@ def test_dependence_that_only_a_later_version_shows_has_no_effect(monkeypatch):
 
 @pytest.mark.parametrize(
     ("name", "datatype"),
-    [("minimum", "UINT8"), ("counting", "FP32"), ("indexed", "FP32"), ("rescaling", "FP32")],
+    [
+        *(("minimum", "UINT8"), ("counting", "FP32"), ("indexed", "FP32"), ("rescaling", "FP32")),
+        ("rarely_dependent", "FP32"),
+    ],
 )
 def test_stored_numpy_backbone_that_breaks_its_contract_answers_each_row_alone(name, datatype):
     factory = f"tests.cli.test_reproducible_features:create_{name}_backbone"

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import warnings
 
 import numpy as np
 import pytest
@@ -126,12 +127,27 @@ def brighten_rows(threshold):
     return lambda x: torch.where(x.mean(1, keepdim=True) < threshold, 4 * x, x)
 
 
+def brighten_below_minus_9(x):
+    return torch.where(x < -9, 4 * x, x)
+
+
+def brighten_below_minus_1(x):
+    return torch.where(x < -1, 4 * x, x)
+
+
+def compile_function(function):
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        compiled = torch.jit.script(function)
+    return lambda x: compiled(x)
+
+
 @pytest.mark.parametrize(
     ("stored_function", "function"),
     [
         (lambda x: x, brighten_rows(-1)),
         (brighten_rows(-9), brighten_rows(-1)),
         (brighten_rows(torch.tensor(-9.0)), brighten_rows(torch.tensor(-1.0))),
+        (compile_function(brighten_below_minus_9), compile_function(brighten_below_minus_1)),
         (lambda x: (x.relu(), x)[0], lambda x: (x.relu(), x)[1]),
         (lambda x: x - x.amin(1, keepdim=True), lambda x: x - x.min()),
     ],

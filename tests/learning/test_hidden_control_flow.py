@@ -1,5 +1,7 @@
 """Modules that take another path under a capture or `vmap`, or after an earlier pass."""
 
+import itertools
+
 import numpy as np
 import pytest
 import torch
@@ -97,3 +99,31 @@ def test_state_is_refused_although_its_effect_is_too_small_to_measure(function):
 @pytest.mark.parametrize("function", [cache_a_constant, store_unread_inputs])
 def test_state_that_no_input_affects_or_no_pass_reads_is_accepted(function):
     assert "PyTorch" in certify_without_graph(function).note
+
+
+def remember_bright_rows(module, inputs):
+    """No probe is that bright."""
+    offset = module.mean.clone()
+    if inputs.max() > 7:
+        module.mean += 1
+    return inputs + offset
+
+
+def add_previous_row(module, inputs):
+    previous, module.stored = module.stored, inputs
+    return inputs if previous is None else inputs + previous
+
+
+@pytest.mark.parametrize("function", [add_previous_row, remember_bright_rows])
+def test_stored_module_with_state_answers_each_row_from_its_initial_state(function):
+    backbone = create_backbone(lambda module, x: function(module, x if x.sum() > 0 else -x))
+    prepared = backbone.prepare(backbone.initialize_weights(0), 1)
+    for _ in range(2):
+        np.testing.assert_allclose(prepared.compute_features(INPUTS), INPUTS)
+
+
+def test_stored_module_with_global_state_is_not_loaded():
+    counter = itertools.count()
+    backbone = create_backbone(lambda _, x: x + 1e-9 * next(counter) if x.sum() > 0 else -x)
+    with pytest.raises(InputError, match="a global variable that an earlier pass wrote"):
+        backbone.prepare(backbone.initialize_weights(0), 1)

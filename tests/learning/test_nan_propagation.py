@@ -12,6 +12,7 @@ from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.runtime.onnx_nans import propagate_nans
 from mirabel.learning.runtime.onnx_runtime import OnnxGraph
 from mirabel.learning.runtime.torch_export import export_graph
+from mirabel.learning.runtime.torch_modules import get_arrays
 from tests.learning.test_exported_operators import MASK, join_results
 from tests.support.row_modules import FunctionModule, create_backbone, serve_function
 
@@ -49,6 +50,33 @@ def test_int8_does_not_round_nan_or_infinity_to_a_number(function):
     np.testing.assert_array_equal(features[48:], prepared.compute_features(POSITIVE_ROWS)[48:])
 
 
+@pytest.mark.parametrize("is_int8", [False, True])
+@pytest.mark.parametrize(
+    ("function", "large_value"),
+    [
+        (torch.exp, 100),
+        (lambda x: x * x * x * x, 1e10),
+        (lambda x: x / 1e-30, 1e10),
+        (lambda x: 4 * x, 1e38),
+    ],
+)
+def test_row_that_overflows_is_refused(function, large_value, is_int8):
+    def subtract_overflow(inputs):
+        return (inputs + (function(inputs) - function(inputs.flip(0)))).amax(1)
+
+    backbone = create_backbone(
+        lambda: nn.Sequential(FunctionModule(subtract_overflow), nn.Linear(24, 8)), ROWS.shape[1:]
+    )
+    weights = dict(backbone.initialize_weights(0))
+    if is_int8:
+        ranges = next(backbone.generate_int8_candidates(weights, POSITIVE_ROWS)).ranges
+        weights[INT8_RANGES] = ranges
+    prepared = backbone.prepare(weights, 1)
+    assert prepared.runtime == "onnxruntime"
+    features = prepared.compute_features(np.where(ROWS < 0, np.float32(large_value), ROWS))
+    assert np.isfinite(features).all(axis=1).tolist() == [False] * 48 + [True] * 2
+
+
 def test_graph_with_no_source_of_nan_gets_no_node():
     module = nn.Sequential(
         *(nn.Conv2d(2, 2, 1), nn.BatchNorm2d(2), nn.ReLU6(), nn.GELU(), nn.Sigmoid()),
@@ -56,7 +84,7 @@ def test_graph_with_no_source_of_nan_gets_no_node():
     ).eval()
     graph = OnnxGraph(export_graph(module, module, ROWS.shape[1:]).SerializeToString()).proto.graph
     expected = graph.SerializeToString()
-    propagate_nans(graph)
+    propagate_nans(graph, get_arrays(module))
     assert graph.SerializeToString() == expected
 
 

@@ -94,7 +94,7 @@ class Certification(NamedTuple):
 
 @runtime_checkable
 class CertifiableBackbone(PreparableBackbone, Protocol):
-    """A backbone whose rows are independent by construction, so that no probe checks them."""
+    """A backbone whose rows are independent by construction, so that it may get batches."""
 
     def certify(self, weights: Weights) -> Certification:
         """Examine the architecture. The first call takes seconds."""

@@ -1,6 +1,5 @@
 """Import a user's backbone factory, call it, and check the backbone that it returns."""
 
-import functools
 import pkgutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +12,6 @@ from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import (
     Array,
     Backbone,
-    CertifiableBackbone,
     FloatArray,
     Weights,
 )
@@ -25,15 +23,11 @@ INPUT_DTYPES: dict[str, type[np.generic]] = {"UINT8": np.uint8, "FP32": np.float
 
 # Relative to the largest feature. Kernels for different batch sizes differ by about 1e-6.
 _FEATURE_TOLERANCE = 1e-4
-# On noise, a network can amplify that difference many thousand times.
-_BATCH_SIZE_TOLERANCE = 1e-2
-_LARGE_INPUT = 1e5  # above the readings of a 16-bit sensor
 
 
 class CheckedBackbone(NamedTuple):
     backbone: Backbone
     tensor_types: dict[str, TensorType]
-    is_batch_dependent: bool  # with its initial weights
 
 
 def import_factory(name: str) -> Callable[[ModelSpec], object]:
@@ -66,13 +60,10 @@ def create_checked_backbone(spec: ModelSpec) -> CheckedBackbone:
     weights = backbone.initialize_weights(0)
     for defect in _find_defects(spec, backbone, weights):
         raise InputError(f"model {spec.factory!r}: {defect}")
-    is_dependent = not isinstance(backbone, CertifiableBackbone) and has_batch_dependence(
-        spec, functools.partial(backbone.compute_features, weights)
-    )
     tensor_types = get_tensor_types(weights)
     del weights
     release_free_memory()  # the checks held several copies of the weights
-    return CheckedBackbone(backbone, tensor_types, is_dependent)
+    return CheckedBackbone(backbone, tensor_types)
 
 
 def create_probe_inputs(spec: ModelSpec, row_count: int) -> Array:
@@ -102,51 +93,13 @@ def find_row_dependence(spec: ModelSpec, backbone: Backbone, weights: Weights) -
     )
 
 
-def has_batch_dependence(spec: ModelSpec, compute_features: Callable[[Array], FloatArray]) -> bool:
-    """Probe a backbone in NumPy, whose code cannot be certified, for a breach of its contract.
-
-    A row near zero is paired with extreme ones. Their batch's statistic differs from one row's own,
-    and so does its comparison with any threshold between the two.
-    """
-
-    def compute_batch(*rows: Array) -> Array | None:
-        try:
-            with np.errstate(all="ignore"):
-                return np.array(compute_features(np.stack(rows)))
-        except Exception:  # the user's code may reject a row in any way
-            return None
-
-    low_row, *extreme_rows = _create_extreme_rows(spec)
-    low = compute_batch(low_row, low_row)
-    for index, row in enumerate(extreme_rows):
-        mixed, repeated = compute_batch(low_row, row), compute_batch(row, row)
-        # An equal index and batch size give equal rounding errors.
-        for position, expected in enumerate((low, repeated)):
-            if mixed is None or expected is None:
-                continue
-            if not are_features_close(mixed[position], expected[position]):
-                return True
-        if index == 0 and repeated is not None and (single := compute_batch(row)) is not None:
-            tolerance = _BATCH_SIZE_TOLERANCE * np.abs(np.nan_to_num(single)).max()
-            if not np.allclose(repeated, single, 0, tolerance, True):
-                return True
-    return False
-
-
 def compute_rows_separately(
     compute_features: Callable[[Array], FloatArray], inputs: Array
 ) -> FloatArray:
     if len(inputs) <= 1:
         return compute_features(inputs)
-    return np.concatenate([compute_features(row[None]) for row in inputs])
-
-
-def _create_extreme_rows(spec: ModelSpec) -> list[Array]:
-    noise = np.random.default_rng(2).random(spec.input_shape, np.float32)
-    rows = [noise / 64, 1 - noise / 8]
-    if spec.input_datatype == "UINT8":
-        return [np.rint(row * 255).astype(np.uint8) for row in rows]
-    return [*rows, _LARGE_INPUT * rows[1], -_LARGE_INPUT * rows[1]]
+    # The backbone may return the same buffer each time.
+    return np.concatenate([compute_features(row[None]).copy() for row in inputs])
 
 
 def _find_defects(spec: ModelSpec, backbone: Backbone, weights: Weights) -> Iterator[str]:

@@ -166,9 +166,7 @@ class Model(TaskHeads):
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
         compute = functools.partial(self.backbone.compute_features, self.fold_weights(weights))
-        if self._checked_backbone.is_batch_dependent:
-            return factories.compute_rows_separately(compute, inputs)
-        return compute(inputs)
+        return self._isolate_rows(compute)(inputs)
 
     def predict(self, weights: Weights, inputs: Array, task_indices: Array) -> Prediction:
         """Answer row `i` of `inputs` for task `task_indices[i]`. `prepare` gives a faster way."""
@@ -184,24 +182,17 @@ class Model(TaskHeads):
         else:
             compute_features = functools.partial(backbone.compute_features, folded)
             prepared = PreparedBackbone(compute_features, "numpy")
-        if self._has_batch_dependence(prepared, folded):
-            compute_features = functools.partial(
-                factories.compute_rows_separately, prepared.compute_features
-            )
-            prepared = prepared._replace(compute_features=compute_features)
-        return PreparedModel(self, weights, prepared)
+        compute_rows = self._isolate_rows(prepared.compute_features)
+        return PreparedModel(self, weights, prepared._replace(compute_features=compute_rows))
 
-    def _has_batch_dependence(self, prepared: PreparedBackbone, folded: Weights) -> bool:
-        """Each version is checked, since a scale that starts at zero hides a dependence."""
-        if self._checked_backbone.is_batch_dependent:
-            return True
+    def _isolate_rows(
+        self, compute_features: Callable[[Array], FloatArray]
+    ) -> Callable[[Array], FloatArray]:
+        """A batch mixes clients, and no probe can show that a user's code keeps its rows apart."""
         is_built_in = self.spec.factory.startswith(_BUILT_IN_FACTORY_PREFIX)
         if is_built_in or isinstance(self.backbone, CertifiableBackbone):
-            return False
-        # A runtime can amplify rounding errors, so the backbone confirms a positive result.
-        confirm = functools.partial(self.backbone.compute_features, folded)
-        functions = (prepared.compute_features, confirm)
-        return all(factories.has_batch_dependence(self.spec, function) for function in functions)
+            return compute_features
+        return functools.partial(factories.compute_rows_separately, compute_features)
 
     def flatten_parameters(self, weights: Weights) -> FloatArray:
         """Copy the parameters into one vector, in the order of `parameter_slices`."""

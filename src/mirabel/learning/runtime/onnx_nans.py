@@ -1,7 +1,7 @@
 """Keep NaN in the results of the operators with which ONNX Runtime drops it, and PyTorch does not.
 
-Those are maxima, minima and rounding to INT8. Only values that follow a source of NaN or infinity
-are checked, so a graph with no source is unchanged. See journal/certified-graphs.md.
+Those are maxima, minima and rounding to INT8. Only values that may not be finite are checked, so an
+ordinary network's graph is unchanged. See journal/certified-graphs.md.
 """
 
 from collections.abc import Sequence
@@ -10,32 +10,24 @@ from typing import Any
 import numpy as np
 import onnx
 
-# For each operator, the index of the input for which some finite values give NaN or infinity.
-_RESTRICTED_INPUTS = {"Sqrt": 0, "Log": 0, "Pow": 0, "Reciprocal": 0, "Div": 1}
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.runtime.onnx_bounds import find_unbounded_values
+
 # For each operator, the one that takes the maximum over the same values.
 _MAXIMA = {"ReduceMax": "ReduceMax", "ReduceMin": "ReduceMax", "MaxPool": "MaxPool"}
 
 
-def propagate_nans(graph: onnx.GraphProto) -> None:
+def propagate_nans(graph: onnx.GraphProto, tensors: Weights) -> None:
     """Rewrite `graph` in place. Its first input is the batch, and every value keeps its name."""
+    if not any(node.op_type in (*_MAXIMA, "QuantizeLinear") for node in graph.node):
+        return
     input_name, output_name = graph.input[0].name, graph.output[0].name
-    row_names = {input_name}
-    unchecked_names = {  # of the values that may not be finite
-        item.name
-        for item in graph.initializer
-        if not np.isfinite(onnx.numpy_helper.to_array(item)).all()
-    }
+    unchecked_names = find_unbounded_values(graph, tensors)
     writer, rounded_names = _NodeWriter(), []
     for node in graph.node:
-        operands = node.input[:1] if node.op_type == "Clip" else node.input  # bounds are infinite
-        is_unchecked = not unchecked_names.isdisjoint(operands)
-        if not row_names.isdisjoint(operands):
-            row_names.update(node.output)
-        if node.op_type == "QuantizeLinear":
-            if is_unchecked and operands[0] in row_names:
-                rounded_names.append(operands[0])
-        elif is_unchecked or _is_source(node, row_names):
-            unchecked_names.update(node.output)
+        is_unchecked = node.input[0] in unchecked_names
+        if is_unchecked and node.op_type == "QuantizeLinear":
+            rounded_names.append(node.input[0])
         if is_unchecked and node.op_type in _MAXIMA:
             writer.add_extremum(node)
         else:
@@ -46,13 +38,6 @@ def propagate_nans(graph: onnx.GraphProto) -> None:
         nodes = onnx.GraphProto(node=writer.nodes).node
         del graph.node[:]
         graph.node.extend(nodes)
-
-
-def _is_source(node: onnx.NodeProto, row_names: set[str]) -> bool:
-    index = _RESTRICTED_INPUTS.get(node.op_type)
-    # The allowlist writes a sigmoid as the reciprocal of a value that is at least 1.
-    is_sigmoid = node.output[0].rpartition("/")[2].startswith("Sigmoid")
-    return index is not None and node.input[index] in row_names and not is_sigmoid
 
 
 class _NodeWriter:

@@ -59,7 +59,7 @@ class OnnxSession:
         # The tensors are passed by reference: protobuf would copy them while it holds the GIL.
         proto = onnx.ModelProto()
         proto.CopyFrom(graph)
-        propagate_nans(proto.graph)
+        propagate_nans(proto.graph, tensors)
         arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
         # The runtime copies an initialiser, and reads an input in place.
         self._constant_inputs = {} if is_optimized else arrays

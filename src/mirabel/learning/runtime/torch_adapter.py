@@ -29,11 +29,13 @@ try:
 
     from mirabel.learning.runtime import certificates, torch_modules, torch_rows, torch_scales
     from mirabel.learning.runtime.int8_calibration import generate_candidates
+    from mirabel.learning.runtime.onnx_bounds import INPUT_MAGNITUDE_MAX
     from mirabel.learning.runtime.onnx_builder import UnsupportedModuleError
     from mirabel.learning.runtime.onnx_int8 import compute_relative_error
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
     from mirabel.learning.runtime.torch_batching import find_batching_refusal
     from mirabel.learning.runtime.torch_export import export_graph
+    from mirabel.learning.runtime.torch_state import GuardedModule
     from mirabel.learning.runtime.torch_traces import compute_trace_digest
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
@@ -71,6 +73,7 @@ class TorchBackbone:
         self._graph: bytes | str | None = None  # a string says why there is no graph
         self._batching_refusal: str | None = None
         self._graph_lock = threading.Lock()
+        self._has_state: bool | None = None  # known once PyTorch has served a version
         module = self._create_seeded_module(0)
         _check_module(module, spec)
         weights = _copy_weights(module)
@@ -169,8 +172,8 @@ class TorchBackbone:
 
     def certify(self, weights: Weights) -> Certification:
         graph, refusal = self._get_graph(weights), self._get_batching_refusal(weights)
-        if isinstance(graph, str):
-            self._refuse_state(weights)
+        if isinstance(graph, str) and self._detect_state(weights, reuses_module=True):
+            raise self._create_state_error("a buffer or an attribute")
         parts = (b"", graph) if isinstance(graph, str) else (graph, "")
         certificate = certificates.Certificate(
             self._spec.input_shape, self._trace_digest, *parts, refusal
@@ -232,7 +235,7 @@ class TorchBackbone:
             self._shared_modules.append(child)
         self._shared_tensor_names = torch_modules.find_shared_tensors(module, other)
 
-    def _refuse_state(self, weights: Weights) -> None:
+    def _detect_state(self, weights: Weights, reuses_module: bool) -> bool:
         """Compare the arguments of one pass's calls after two histories, with no tolerance."""
         probe, *others = create_probe_inputs(self._spec, 4)[:, None]
         digests = set()
@@ -240,24 +243,41 @@ class TorchBackbone:
             module = self.create_module(weights)
             for inputs in history:
                 self._run_module(module, inputs)
+            if not reuses_module:
+                torch_modules.release_module(module, self._shared_modules)
+                module = self.create_module(weights)
             tensor = torch.from_numpy(self._scale_inputs(probe))
             digests.add(compute_trace_digest(module, tensor, reads_buffers=True))
             torch_modules.release_module(module, self._shared_modules)
-        if len(digests) > 1:
-            raise InputError(
-                f"model {self._spec.factory!r}: its forward pass reads a buffer or an attribute "
-                "that an earlier pass wrote, so one request would affect another's answer; "
-                "keep no state in evaluation mode"
-            )
+        return len(digests) > 1
+
+    def _create_state_error(self, location: str) -> InputError:
+        return InputError(
+            f"model {self._spec.factory!r}: its forward pass reads {location} "
+            "that an earlier pass wrote, so one request would affect another's answer; "
+            "keep no state in evaluation mode"
+        )
 
     def _prepare_module(self, weights: Weights, thread_count: int, reason: str) -> PreparedBackbone:
         logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})
         torch.set_num_threads(thread_count)
+        if self._has_state is None:  # a model of an earlier release was not checked
+            has_state = self._detect_state(weights, reuses_module=True)
+            if has_state and self._detect_state(weights, reuses_module=False):
+                raise self._create_state_error("a global variable")
+            self._has_state = has_state
         module = self.create_module(weights)
-        self._run_module(module, create_probe_inputs(self._spec, 1))  # fills its caches
-        run_module = functools.partial(self._run_module, module)
-        weakref.finalize(run_module, torch_modules.release_module, module, self._shared_modules)
-        return PreparedBackbone(functools.partial(_run_in_passes, run_module), "pytorch")
+        guarded = GuardedModule(
+            module,
+            self._run_module,
+            functools.partial(self.compute_features, weights),
+            create_probe_inputs(self._spec, 2),
+            self._has_state,
+        )
+        weakref.finalize(guarded, torch_modules.release_module, module, self._shared_modules)
+        return PreparedBackbone(
+            functools.partial(_run_in_passes, guarded.compute_features), "pytorch"
+        )
 
     def _prepare_session(
         self, graph: bytes, weights: Weights, thread_count: int
@@ -361,7 +381,11 @@ class TorchBackbone:
         return features
 
     def _run_session(self, session: OnnxSession, inputs: Array) -> FloatArray:
-        return session.compute_outputs(self._scale_inputs(inputs))[0]
+        features = session.compute_outputs(self._scale_inputs(inputs))[0]
+        if inputs.dtype != np.uint8:
+            is_bounded = np.abs(inputs).reshape(len(inputs), -1).max(axis=1) <= INPUT_MAGNITUDE_MAX
+            features[~is_bounded] = np.nan
+        return features
 
     def _scale_inputs(self, inputs: Array) -> FloatArray:
         scaled: FloatArray = np.multiply(inputs, self._input_scale, dtype=np.float32)

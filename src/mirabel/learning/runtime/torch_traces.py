@@ -1,7 +1,8 @@
 """Identify a module's code by the PyTorch functions that it calls, and by their arguments.
 
 A module that `torch.export` captures makes the same calls for every input. So one pass shows a
-change of its code, also if that leaves the features of that pass unchanged.
+change of its code, also if that leaves the features of that pass unchanged. The calls that
+TorchScript and extensions make to PyTorch's dispatcher count too.
 """
 
 import contextlib
@@ -10,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
 
@@ -20,10 +22,23 @@ def compute_trace_digest(module: Any, inputs: Any, reads_buffers: bool = False) 
     recorder = _Recorder({**tensors, "": inputs})
     # A module that raises for these values has no graph, and its calls until then identify it.
     with contextlib.suppress(Exception), torch.no_grad():
-        with recorder:
+        with torch.jit.optimized_execution(False), _NativeCalls(), recorder:
             features = module(inputs)
         recorder.add_value(features)
     return recorder.hash.digest()
+
+
+class _NativeCalls(TorchDispatchMode):  # type: ignore[misc]
+    """Repeats each call in Python, where `_Recorder` sees those that are not part of another."""
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # or the first call imports the compiler, which takes seconds
+
+    def __torch_dispatch__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        return function(*arguments, **(keywords or {}))
 
 
 class _Recorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -41,6 +56,8 @@ class _Recorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         name = torch.overrides.resolve_name(function) or function.__name__
         self.add_value((name, arguments, sorted((keywords or {}).items())))
         result = function(*arguments, **(keywords or {}))
+        if getattr(function, "namespace", "aten") != "aten":
+            return result  # an export may keep an extension's result as a constant
         for tensor in filter(torch.is_tensor, flatten_values([result])):
             self._names.setdefault(id(tensor), (len(self._names), tensor))
         return result
