@@ -17,9 +17,11 @@ from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.replication.health import is_close_overdue
 from mirabel.coordinator.replication.heartbeat import Heartbeat
-from mirabel.coordinator.rounds.closing_rule import UploadActivity, find_expected_model
+from mirabel.coordinator.rounds.closing_rule import UploadActivity
+from mirabel.coordinator.rounds.roster import Roster, get_entry
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S
+from mirabel.scheduling.cohorts import Candidacy
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
@@ -55,6 +57,7 @@ class ScheduledUploads:
     calling_s: tuple = NEVER  # it calls the closer during `silence_s`
     worker_failure_s: float = math.inf
     variant: int = 0
+    weight: float = 1.0
     is_announced: bool = True
     reported_s: float = math.inf  # the time of its boxes' last reports
 
@@ -89,14 +92,12 @@ class ScheduledNode(Node):
             key: [f"{key}{index}" for index in range(len(item.times_s))]
             for key, item in self._schedules.items()
         }
-        records = {
-            box_id: SimpleNamespace(
-                report=replace(REPORT, serving_variant=item.variant), received_s=item.reported_s
-            )
-            for key, item in self._schedules.items()
-            for box_id in self._box_ids[key] * item.is_announced
-        }
-        self.monitor = SimpleNamespace(telemetry=SimpleNamespace(boxes=records), clock=get_time_s)
+        self.guidance = SimpleNamespace(roster=Roster())
+        for key, item in self._schedules.items():
+            candidacy = Candidacy(item.variant, item.weight)
+            entry = get_entry(replace(REPORT, serving_variant=item.variant, candidacy=candidacy))
+            for box_id in self._box_ids[key] * item.is_announced:
+                self.guidance.roster.observe_entry(box_id, entry, PERIOD_S + item.reported_s)
         self.is_closing = self.is_awaiting_uploads = False
         self._early_round, self._accepting_ids, self._heartbeat_requests = int(is_early), set(), {}
         self._observed_at = self._failed_at = self._returned_at = -math.inf
@@ -210,6 +211,23 @@ def test_round_waits_unless_nearly_all_have_arrived(times_s, expected_s, replica
 def test_round_waits_for_a_small_variant():
     variant = ScheduledUploads([-1] * 6 + [9] * 4, variant=1)
     assert measure_close_delay_s(a=ScheduledUploads([-1] * 1000), b=variant) == approximate(9)
+
+
+@pytest.mark.parametrize(
+    ("box_count", "weight", "expected_s"),
+    [
+        pytest.param(10, 12.0, 9, id="a few surging boxes"),
+        pytest.param(100, 0.1, 2, id="many quiet boxes"),
+    ],
+)
+def test_round_waits_by_announced_weight(box_count, weight, expected_s):
+    slow = ScheduledUploads([9] * box_count, weight=weight)
+    assert measure_close_delay_s(a=ScheduledUploads([-1] * 300), b=slow) == approximate(expected_s)
+
+
+def test_one_huge_claim_of_weight_does_not_close_a_flood():
+    flood = ScheduledUploads(np.linspace(-4, 9, 300))
+    assert measure_close_delay_s(a=ScheduledUploads([-1], weight=1e15), b=flood) == approximate(9)
 
 
 def test_boxes_that_drop_out_delay_no_round():
@@ -377,4 +395,6 @@ def test_repeated_failures_delay_a_round_only_for_a_box_that_reports(reported_s,
     ],
 )
 def test_which_boxes_round_5_expects(fields, is_early, is_expected):
-    assert (find_expected_model(replace(REPORT, **fields), 5, is_early) is not None) == is_expected
+    roster = Roster()
+    roster.observe_entry("box", get_entry(replace(REPORT, **fields)), 0.0)
+    assert ("box" in roster.list_expected(5, is_early)) == is_expected

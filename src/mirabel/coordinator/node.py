@@ -35,7 +35,7 @@ from mirabel.coordinator.replication.health import (
 )
 from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.replication.witness import WitnessCheck
-from mirabel.coordinator.rounds.closing_rule import RoundProgress, find_expected_model
+from mirabel.coordinator.rounds.closing_rule import RoundProgress
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.outdated_state import OutdatedState
@@ -161,28 +161,21 @@ class Node:
         """Return what the closing rule needs to know about the open round."""
         round_number = self.replica.view.get_head().round
         heartbeats = self._observe_failures()
-        is_early = self._early_round == round_number
-        expected = {
-            box_id: model
-            for box_id, record in self.monitor.telemetry.boxes.items()
-            if (model := find_expected_model(record.report, round_number, is_early)) is not None
-        }
+        roster, now = self.guidance.roster, asyncio.get_running_loop().time()
         activities = [item.uploads for item in heartbeats.values()]
-        held_ids = self.replica.uploads.get_uploads(round_number).keys()
-        return_age_s = asyncio.get_running_loop().time() - self._returned_at
         return RoundProgress(
-            expected,
-            held_ids,
+            roster.list_expected(round_number, self.is_round_early),
+            self.replica.uploads.get_uploads(round_number).keys(),
             activities,
-            self._get_silence_s,
-            return_age_s,
+            lambda box_id: max(now - roster.get_report_time_s(box_id), 0.0),
+            now - self._returned_at,
             has_every_replica=len(activities) > len(self.peers.states),
-            is_early=is_early,
+            is_early=self.is_round_early,
         )
 
-    def _get_silence_s(self, box_id: str) -> float:
-        record = self.monitor.telemetry.boxes.get(box_id)
-        return self.monitor.clock() - record.received_s if record else 0.0
+    @property
+    def is_round_early(self) -> bool:
+        return self._early_round == self.replica.view.get_head().round
 
     def _record_failure(self) -> None:
         self._failed_at = asyncio.get_running_loop().time()

@@ -18,9 +18,12 @@ class DemandReport(Message, frozen=True):
     alarm_task_indices: tuple[NonNegativeInt, ...] = ()
 
 
-class TaskGuidance(Message, frozen=True):
+class TaskGuidance(Message, frozen=True, omit_defaults=True):
     """The fleet's split of leftover compute, and the demand that it was computed from."""
 
     weights: tuple[float, ...]  # sums to 1
     demand_per_s: tuple[float, ...]
     label_fractions: tuple[float, ...] = ()  # labels per offered request; empty if unknown
+    cohort_thresholds: dict[int, float] = {}  # noqa: RUF012 (by group; see `cohorts`)
+    # An update of the stable model should arrive this much earlier, to leave time for the gate.
+    stable_lead_s: float = 0.0

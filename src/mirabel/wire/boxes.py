@@ -36,6 +36,7 @@ from mirabel.learning.exchange.variants import ModelPointer as ModelPointer
 from mirabel.learning.exchange.variants import VariantPointer as VariantPointer
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.learning.variants.cameras import CAMERA_NAME_LENGTH_MAX, NAMED_CAMERAS
+from mirabel.scheduling.cohorts import Candidacy
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
@@ -123,6 +124,7 @@ class Report(Message, frozen=True, array_like=True):
     refuses_label_ids: bool = False  # in the last day, a label's id was not known to be unique
     # The round for which the box expects to upload, or 0. A box of 0.4.0 announces nothing.
     announced_round: NonNegativeInt | None = None
+    candidacy: Candidacy | None = None  # if it has something to train on, invited or not
 
 
 class Directive(Message, frozen=True, array_like=True):

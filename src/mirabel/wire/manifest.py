@@ -4,6 +4,8 @@ from typing import Literal
 
 from mirabel.common.structs import Message
 
+ABSENT_ID_COUNT_MAX = 300  # for each reason
+
 
 class CountedUpdate(Message, frozen=True):
     box_id: str
@@ -48,7 +50,8 @@ class Manifest(Message, frozen=True, kw_only=True):
     gate_accuracies: dict[str, float] | None = None
     # In a publish or a promotion: the accuracy of the stable model before it, on the same data.
     previous_gate_accuracies: dict[str, float] | None = None
-    # The known boxes that sent no update, by reason.
+    # The known boxes that sent no update, by reason, up to `ABSENT_ID_COUNT_MAX` of each.
     absent: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies empty defaults)
+    absent_counts: dict[str, int] = {}  # noqa: RUF012 (of all of them; empty before 0.5.0)
     # The reasons for the previous round that boxes reported only after it was decided.
     previously_absent: dict[str, tuple[str, ...]] = {}  # noqa: RUF012

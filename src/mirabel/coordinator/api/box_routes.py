@@ -23,6 +23,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
+from mirabel.coordinator.rounds.old_boxes import adapt_directive
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.learning.exchange.variants import STABLE
@@ -97,6 +98,8 @@ class BoxRoutes:
             signature=node.witnesses.sign_version(state.model) if lacks_witness else None,
             lacks_update=self._replica.find_valid_upload(state.round, report.box_id) is None,
         )
+        period_s, update_bytes = node.config.fleet.round_period_s, node.guidance.update_bytes
+        directive = adapt_directive(directive, report, node.is_round_early, period_s, update_bytes)
         return web.Response(body=msgspec.msgpack.encode(directive))
 
     async def _get_current_model(self, request: web.Request) -> web.Response:

@@ -11,11 +11,14 @@ from msgspec.structs import replace
 from mirabel.coordinator.fleet.mismatches import MismatchDetector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.records import Architecture, Head, Tasks
+from mirabel.coordinator.rounds.roster import Roster, get_entry
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.learning.policy.policies import Policy
+from mirabel.scheduling.cohorts import CandidateCounter, compute_thresholds
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import get_failover_s
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
@@ -58,6 +61,9 @@ class GuidanceService:
         }
         self.mismatches = MismatchDetector(fleet)
         self.guidance: TaskGuidance | None = None
+        self.roster = Roster()
+        self._candidates = CandidateCounter(3 * get_report_interval_s(fleet.round_period_s))
+        self.stable_lead_s = 0.0  # as in `TaskGuidance`
 
     def _start_controller(self, head: Head, tasks: Tasks) -> None:
         """Start from the leader's weights if they are known, or else from the last recorded."""
@@ -93,7 +99,11 @@ class GuidanceService:
         if self._controller is not None:
             guidance = self._controller.advance(now_s)
             if is_leader:
-                self.guidance = guidance
+                counts = self._candidates.count_candidates(now_s)
+                thresholds = compute_thresholds(counts, self._policy.aggregation.cohort_size)
+                self.guidance = replace(
+                    guidance, cohort_thresholds=thresholds, stable_lead_s=self.stable_lead_s
+                )
 
     def limit_remaining_s(self, remaining_s: float) -> float:
         """Return how long the open round should still run, if `has_early_commits`."""
@@ -124,6 +134,8 @@ class GuidanceService:
             has_alarm = bool(report.demand.alarm_task_indices)
             self._early_commits.observe_alarm(report.box_id, has_alarm, now_s)
             self._monitor.observe_report(report)
+            self._candidates.observe_candidacy(report.box_id, report.candidacy, now_s)
+            self.roster.observe_entry(report.box_id, get_entry(report), now_s)
         return index
 
     def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
@@ -142,12 +154,11 @@ class GuidanceService:
         """Return how long before the round's end this box's upload should end."""
         # Boxes with an alarm are paced apart, so that a few of them can meet a short round.
         alarmed_ids = self._early_commits.alarmed_box_ids
-        return compute_pacing_lead_s(
-            self._fleet.round_period_s,
-            box_id,
-            len(alarmed_ids if box_id in alarmed_ids else self._monitor.telemetry.boxes),
-            self.update_bytes,
-        )
+        box_count = len(alarmed_ids if box_id in alarmed_ids else self._monitor.telemetry.boxes)
+        if self.guidance and self.guidance.cohort_thresholds:
+            box_count = min(box_count, len(self.roster))
+        period_s = self._fleet.round_period_s
+        return compute_pacing_lead_s(period_s, box_id, box_count, self.update_bytes)
 
 
 def _take_reports(reports: dict[tuple[str, int], Report]) -> tuple[Report, ...]:

@@ -24,7 +24,7 @@ from mirabel.coordinator.protocol.records import (
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.learning.model.base_weights import ModelFiles
-from mirabel.wire.manifest import Manifest, RejectedUpdate
+from mirabel.wire.manifest import ABSENT_ID_COUNT_MAX, Manifest, RejectedUpdate
 
 logger = logging.getLogger(__name__)
 
@@ -53,8 +53,9 @@ class Committer:
         return replace(
             create_skip_manifest(head, task_names, digests, reason, delay_s),
             decided_at=format_time(datetime.fromtimestamp(self.get_unix_time(), UTC)),
-            absent=absent,
-            previously_absent=previously_absent,
+            absent=_truncate_absences(absent),
+            absent_counts={reason: len(box_ids) for reason, box_ids in absent.items()},
+            previously_absent=_truncate_absences(previously_absent),
         )
 
     async def commit_rounds(
@@ -112,6 +113,10 @@ class Committer:
             },
         )
         return True
+
+
+def _truncate_absences(absences: Absences) -> Absences:
+    return {reason: box_ids[:ABSENT_ID_COUNT_MAX] for reason, box_ids in absences.items()}
 
 
 def create_skip_manifest(

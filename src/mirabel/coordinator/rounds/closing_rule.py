@@ -6,16 +6,17 @@ waits one grace period at most. See journal/close-and-receipt.md.
 """
 
 import math
-from collections import Counter
-from collections.abc import Callable, Collection, Hashable, Mapping
+import statistics
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 from mirabel.common.structs import Message
+from mirabel.coordinator.rounds.roster import RosterEntry
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import get_failover_s, get_grace_s, get_wait_limit_s
-from mirabel.wire.boxes import Report
 
-# Nearly all updates have arrived if no model lacks more than this fraction at the round's end,
+# Nearly all updates have arrived if no group lacks more of its weight than this at the round's end,
 MISSING_FRACTION_MAX = 0.05
 # or more than this one during the wait, when the last ones are the tail of a flood,
 LATER_MISSING_FRACTION_MAX = 0.01
@@ -27,7 +28,8 @@ FAILOVER_DURATION_S = 15.0
 # For this long after a failure, an upload may be a box's second transfer, and so is no straggler.
 RESEND_DURATION_S = 45.0
 STALL_TIMEOUT_MIN_S = 1.0
-_SENT_RESULTS = ("uploaded", "unfinished", "unreachable")
+# Boxes claim their own weights, so one counts for at most this multiple of its group's median.
+WEIGHT_RATIO_MAX = 50.0
 
 
 class UploadActivity(Message, frozen=True, kw_only=True):
@@ -41,7 +43,7 @@ class UploadActivity(Message, frozen=True, kw_only=True):
 
 
 class RoundProgress(NamedTuple):
-    expected: Mapping[str, Hashable]  # each box's model
+    expected: Mapping[str, RosterEntry]  # by box
     held_box_ids: Collection[str]
     activities: Collection[UploadActivity]  # of the replicas that accept uploads
     get_silence_s: Callable[[str], float]  # since a box's last report
@@ -50,19 +52,20 @@ class RoundProgress(NamedTuple):
     is_early: bool = False
 
 
-def find_expected_model(report: Report, round_number: int, is_early: bool) -> Hashable | None:
-    """Return a key for the model that the box will send an update of, or `None` if it will not.
-
-    An announcement stands for the next round too, until the box reports again.
-    """
-    announced_round = report.announced_round
-    if announced_round is None:  # a box of 0.4.0 announces nothing
-        announced_round = report.upload_round if report.upload_result in _SENT_RESULTS else 0
-    model = (report.serving_variant, bool(report.demand.alarm_task_indices))
-    # Only a box with a drift uploads in an early round, which the others may not have heard of.
-    if announced_round < max(round_number - 1, 1) or (is_early and not any(model)):
-        return None
-    return model
+def compute_missing_fraction(
+    expected: Mapping[str, RosterEntry], missing_ids: Collection[str], held_count: int
+) -> float:
+    """Return the largest share of a group's announced weight that `missing_ids` have."""
+    groups: dict[int, dict[str, float]] = defaultdict(dict)
+    for box_id, entry in expected.items():
+        groups[entry.group][box_id] = entry.weight
+    unannounced_count = sum(box_id not in expected for box_id in missing_ids)
+    fractions = [unannounced_count / max(unannounced_count + held_count, 1)]
+    for weights in groups.values():
+        limit = WEIGHT_RATIO_MAX * statistics.median_low(weights.values())
+        missing = sum(min(weight, limit) for key, weight in weights.items() if key in missing_ids)
+        fractions.append(missing / sum(min(weight, limit) for weight in weights.values()))
+    return max(fractions)
 
 
 class ClosingRule:
@@ -81,17 +84,13 @@ class ClosingRule:
     def should_close(self, progress: RoundProgress, waited_s: float) -> bool:
         """`waited_s` is the time since the round's end in which this replica had a quorum."""
         activities = progress.activities
-        expected = dict.fromkeys(key for item in activities for key in item.started_box_ids)
-        expected |= progress.expected
-        missing_ids = [key for key in expected if key not in progress.held_box_ids]
-        missing = Counter(expected[key] for key in missing_ids)
+        expected_ids = set(progress.expected).union(*(item.started_box_ids for item in activities))
+        missing_ids = {key for key in expected_ids if key not in progress.held_box_ids}
         has_queue = any(item.has_queue for item in activities)
-        if not (missing or has_queue):
+        if not (missing_ids or has_queue):
             return True
         if waited_s >= (self._grace_s if progress.is_early else self._limit_s):
             return True
-        totals = Counter(expected.values())
-        totals[None] = len(progress.held_box_ids) + missing[None]  # boxes that announced nothing
         fraction, self._missing_fraction_max = (
             self._missing_fraction_max,
             LATER_MISSING_FRACTION_MAX,
@@ -99,8 +98,8 @@ class ClosingRule:
         failure_age_s = self._get_failure_age_s(progress, missing_ids)
         if has_queue or failure_age_s < RESEND_DURATION_S:
             self._grace_end_s = math.inf
-        elif missing.total() <= MISSING_COUNT_MAX or all(
-            count <= fraction * totals[key] for key, count in missing.items()
+        elif len(missing_ids) <= MISSING_COUNT_MAX or fraction >= compute_missing_fraction(
+            progress.expected, missing_ids, len(progress.held_box_ids)
         ):
             self._grace_end_s = min(self._grace_end_s, waited_s + self._grace_s)
         return waited_s >= self._grace_end_s or (

@@ -78,6 +78,7 @@ class AggregationSettings(Settings, frozen=True):
     # Averaging few updates leaves noise. With this many, the rate is halved.
     half_rate_update_count: NonNegativeFloat = 1.0
     gate_tolerance: Fraction = 0.15  # the largest loss of accuracy on any task's validation data
+    cohort_size: Annotated[int, msgspec.Meta(ge=8)] = 300  # boxes invited to train each model
 
 
 class VariantSettings(Settings, frozen=True):

@@ -1,0 +1,54 @@
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from mirabel.coordinator.rounds.old_boxes import adapt_directive
+from mirabel.scheduling.demand import DemandReport, TaskGuidance
+from mirabel.wire.boxes import Directive, ModelPointer, Report
+from tests.support.coordinators import run_embedded_replica
+
+PERIOD_S, UPDATE_BYTES = 120.0, 100_000
+DEMAND = DemandReport(1, 1, 1.0, *[(0, 0)] * 5)
+OLD_REPORT = Report("box-a", DEMAND, 1, 0.0, 0.0, software_version="0.4.0")
+ALARMED_REPORT = replace(OLD_REPORT, demand=replace(DEMAND, alarm_task_indices=(0,)))
+DIRECTIVE = Directive(
+    1, 100.0, 2.4, False, ModelPointer(1, "0" * 64), TaskGuidance((1.0,), (1.0,)), lacks_update=True
+)
+
+
+def compute_old_start_s(directive, measured_s):
+    """Return the time until the upload's start, by the planner of release 0.4.0."""
+    lead_s = min(directive.upload_lead_s + 1.5 * measured_s, 2 / 3 * PERIOD_S)
+    return directive.remaining_s - lead_s
+
+
+@pytest.mark.parametrize("measured_s", [0.0, 4.0, 80.0])
+@pytest.mark.parametrize(
+    ("report", "is_early", "remaining_s", "expected_s"),
+    [(OLD_REPORT, False, 100.0, 96.4), (ALARMED_REPORT, True, 6.0, 4.2)],
+)
+def test_old_box_uploads_just_before_the_end_whatever_it_has_measured(
+    measured_s, report, is_early, remaining_s, expected_s
+):
+    directive = replace(DIRECTIVE, remaining_s=remaining_s)
+    directive = adapt_directive(directive, report, is_early, PERIOD_S, UPDATE_BYTES)
+    assert compute_old_start_s(directive, measured_s) == pytest.approx(expected_s)
+
+
+def test_old_box_without_a_drift_is_not_due_in_an_early_round():
+    directive = replace(DIRECTIVE, remaining_s=6.0)
+    directive = adapt_directive(directive, OLD_REPORT, True, PERIOD_S, UPDATE_BYTES)
+    assert compute_old_start_s(directive, 80.0) > 30
+
+
+async def test_only_an_old_box_that_has_yet_to_upload_gets_a_later_end(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        period_s, client = replica.config.fleet.round_period_s, replica.create_client("box-a")
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        old = await client.send_report(OLD_REPORT)
+        current = await client.send_report(replace(OLD_REPORT, announced_round=0))
+        await replica.send_upload(replica.create_upload("box-a"))
+        uploaded = await client.send_report(OLD_REPORT)
+    assert old.remaining_s > current.remaining_s + period_s / 2
+    assert uploaded.remaining_s <= current.remaining_s
