@@ -8,6 +8,8 @@
 
 **Fix.** A refusal reads the row count from a `shape` in the first or last 2 KiB of the JSON, or the first 2 KiB of compressed JSON. In the rerun, the box and the client both counted 1,080 of 2,336 rows. A `shape` elsewhere, as after the data in compressed JSON, still counts as one row, because the time to find it would grow with the body.
 
-**Cost.** 1 to 4 µs for such a refusal, and 12 µs if the body is compressed.
+Since 0.5.0 a refusal inflates up to 32 KiB, and past that takes the row count of the route's last compressed request.
+
+**Cost.** 1 to 4 µs for such a refusal, and up to about 0.1 ms if the body is compressed.
 
 **Test.** `tests/box/serving/test_refused_rows.py`.

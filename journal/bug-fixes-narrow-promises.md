@@ -10,7 +10,7 @@
 | After a restart of every replica, the open round ends when it would have | If every machine rebooted, it ends up to a period later | [A wrong clock shortened the round](bug-wrong-clock-after-full-restart.md) |
 | A round that is open 30 s after its end is reported | With an upload in flight, after 70 s | [A backlog missed its round](bug-backlog-outlasts-grace.md) |
 | A replica serves the fleet's figures with no quorum | Where they need a credential, only for 5 s | [It accepted revoked credentials](bug-revoked-credential-without-quorum.md) |
-| A slow disk only delays labels | After 2 s with no progress they get 504, and the client must post them again | [An accepted label was not on the disk](bug-accepted-label-not-on-disk.md) |
+| A slow disk only delays labels | After 2 s with no progress they get 504, and the client must post them again. Since 0.5.0 that takes 30 s, unless connections are scarce | [An accepted label was not on the disk](bug-accepted-label-not-on-disk.md) |
 | A booting box replies with 503 | It refuses connections until its model's factory has returned | [Those replies were late](bug-booting-box-replies-late.md) |
 
 Two more are among the changelog's costs and upgrade steps: a box [refuses if it cannot prove its read-only floor current](bug-old-read-only-floor.md),

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import os
-import select
 import threading
 import time
 from pathlib import Path
@@ -18,16 +17,12 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 from tests.box.serving.test_boot import is_listening
-from tests.box.serving.test_label_durability import LabelDisk, encode_label
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
 from tests.support.serving import (
     SPEC,
     ServerProcess,
     create_config,
-    create_images,
-    encode_inference,
-    run_server_process,
 )
 from tests.support.waiting import wait_until, wait_until_async
 
@@ -61,20 +56,6 @@ async def test_replica_without_a_quorum_serves_the_dashboards_figures(tmp_path, 
             patch.setattr(SqliteStore, "_execute", fail_operation)
             patch.setattr(access, "CACHE_AGE_MAX_S", 0.0)
             assert (await replica.send_request("GET", "/dashboard/data.json"))[0] == 200
-
-
-@mark_known_issue("a label request gets 504 once the disk has made no progress for 2 s")
-def test_disk_that_stalls_for_9_s_only_delays_a_label(tmp_path, monkeypatch):
-    disk = LabelDisk(monkeypatch)
-    with run_server_process(tmp_path) as server:
-        request = encode_inference(create_images(1), id="a")
-        wait_until(lambda: server.send_request(request).status == 200)
-        disk.state["is_hung"] = True
-        client = server.connect()
-        client.socket.sendall(encode_label("a"))
-        select.select([client.socket], [], [], 9)
-        disk.state["is_hung"] = False
-        assert client.read_reply().status == 200
 
 
 def create_unfinished_backbone(spec):

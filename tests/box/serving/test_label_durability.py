@@ -3,6 +3,7 @@
 import errno
 import mmap
 import os
+import select
 import signal
 import stat
 import time
@@ -129,7 +130,8 @@ def test_label_whose_fsync_failed_is_logged_once(
     assert read_logged_labels(tmp_path) == [*earlier_labels, 1]
 
 
-def test_repeat_after_a_timeout_is_accepted_once(tmp_path, disk):
+def test_repeat_after_a_timeout_is_accepted_once(tmp_path, monkeypatch, disk):
+    monkeypatch.setattr("mirabel.box.serving.label_replies.DISK_TIMEOUT_S", 2)
     with run_server_process(tmp_path, label_store_bytes_max=3000) as server:
         answer_frames(server, "a")
         disk.state["is_hung"] = True
@@ -143,6 +145,17 @@ def test_repeat_after_a_timeout_is_accepted_once(tmp_path, disk):
         assert repeat_label(server, "a", 2) == UNKNOWN
         assert [repeat_label(server, "a") for _ in range(2)] == [ACCEPTED, UNKNOWN]
     assert read_logged_labels(tmp_path) == [1]
+
+
+def test_disk_that_stalls_for_9_s_only_delays_a_label(tmp_path, disk):
+    with run_server_process(tmp_path) as server:
+        answer_frames(server, "a")
+        disk.state["is_hung"] = True
+        client = server.connect()
+        client.socket.sendall(encode_label("a"))
+        select.select([client.socket], [], [], 9)
+        disk.state["is_hung"] = False
+        assert client.read_reply().document == ACCEPTED
 
 
 def test_concurrent_repeats_are_accepted_once(tmp_path):
@@ -185,7 +198,7 @@ def frames_disk(disk, monkeypatch):
 def test_waiting_label_delays_neither_its_pipeline_nor_a_swap(
     tmp_path, monkeypatch, frames_disk, options
 ):
-    monkeypatch.setattr("mirabel.box.serving.label_requests.DISK_TIMEOUT_S", 3600)
+    monkeypatch.setattr("mirabel.box.serving.label_replies.DISK_TIMEOUT_S", 3600)
     with run_server_process(tmp_path, **options) as server:
         request_ids = list(map(str, range(1, 6)))
         answer_frames(server, "waiting", *request_ids)
@@ -227,7 +240,7 @@ def test_abandoned_label_requests_release_their_connections(tmp_path, frames_dis
 
 
 def test_refusal_of_an_incomplete_request_waits_for_the_label(tmp_path, monkeypatch, disk):
-    monkeypatch.setattr("mirabel.box.serving.label_requests.DISK_TIMEOUT_S", 3600)
+    monkeypatch.setattr("mirabel.box.serving.label_replies.DISK_TIMEOUT_S", 3600)
     with run_server_process(tmp_path, buffered_bytes_max=1000, transfer_timeout_s=0.2) as server:
         answer_frames(server, "a")
         disk.state["is_hung"] = True
@@ -257,7 +270,7 @@ def test_queued_labels_do_not_time_out_while_the_disk_makes_progress(tmp_path, m
 def test_timed_out_labels_are_applied_after_those_that_await_a_reply(
     tmp_path, monkeypatch, frames_disk
 ):
-    monkeypatch.setattr("mirabel.box.serving.label_requests.DISK_TIMEOUT_S", 3600)
+    monkeypatch.setattr("mirabel.box.serving.label_replies.DISK_TIMEOUT_S", 3600)
     with run_server_process(tmp_path, stored_frames={}) as server:
         answer_frames(server, "running", "timed out", "waiting")
         frames_disk.state["is_hung"] = True

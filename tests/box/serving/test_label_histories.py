@@ -7,6 +7,7 @@ import itertools
 import os
 import random
 import shutil
+import time
 from unittest import mock
 
 import numpy as np
@@ -56,6 +57,7 @@ class History:
             self._damage_disk(data_dir)
 
     def _run_boot(self, server):
+        server.shared_state.record_coordinator_time(time.time())
         draw, earlier_count = self._random, len(self._answers)
         assert self._send_frame(server).status == 503
         server.serve_model(1)

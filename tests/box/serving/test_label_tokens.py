@@ -168,7 +168,7 @@ def test_label_is_accepted_although_its_frame_was_refused_for_another_task(tmp_p
 
 
 def test_token_is_accepted_once_after_a_timeout_and_an_eviction(tmp_path, monkeypatch):
-    monkeypatch.setattr("mirabel.box.serving.label_requests.DISK_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("mirabel.box.serving.label_replies.DISK_TIMEOUT_S", 0.05)
     disk = LabelDisk(monkeypatch)
     with run_server(tmp_path, label_store_bytes_max=20_000) as server:
         entry = {"token": server.request_token(create_images(1)), "label": 1}

@@ -11,7 +11,7 @@ from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.model.model import load_model
-from tests.support.serving import SPEC
+from tests.support.serving import INFER_PATH, SPEC, encode_request, run_server_process
 
 
 def encode_body(**tensor):
@@ -50,6 +50,24 @@ def test_rows_are_counted_in_each_encoding():
     assert count_refused_rows(encode_body(data=DATA, shape=[8, 28, 28])) == 8
     assert count_refused_rows(HEADER + bytes(9000), len(HEADER)) == 8
     assert count_refused_rows(gzip.compress(BODY), is_compressed=True) == 8
+
+
+def test_refusal_counts_the_rows_of_a_compressed_body_whose_shape_is_last():
+    body = gzip.compress(encode_body(data=DATA, shape=[8, 28, 28]))
+    assert count_refused_rows(body, is_compressed=True) == 8
+
+
+def test_large_compressed_body_whose_shape_is_last_counts_like_the_one_before(tmp_path):
+    tensor = {"name": "image", "datatype": "UINT8", "data": 4 * DATA, "shape": [32, 28, 28]}
+    body = gzip.compress(encode_body(**tensor))
+    request = encode_request(INFER_PATH, body, ["Content-Encoding: gzip"])
+    with run_server_process(tmp_path, deadline_ms=2000) as server:
+        client = server.connect()
+        assert client.send_request(request).status == 200
+        with server.pause(1.55):
+            client.socket.sendall(request)
+        assert client.read_reply().status == 503
+        assert server.shared_state.offered[0] == 64
 
 
 def test_raw_or_invalid_request_counts_as_one_row():

@@ -260,6 +260,10 @@ class Connection:
         """Return the unsent replies to complete requests, in order."""
         return self.replies[:-1] if self._is_refused else self.replies
 
+    def is_scarce(self) -> bool:
+        """Return whether half of the server's connections are in use."""
+        return 2 * len(self._pool.connections) >= self._pool.settings.connection_count_max
+
     def get_idle_order(self) -> tuple[float, float]:
         """Sort connections that were never used first, and then the least recently used."""
         return self._read_at_s, self._accepted_at_s

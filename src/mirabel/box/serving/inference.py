@@ -262,6 +262,8 @@ class InferenceEndpoint:
     def _refuse_undecoded(self, reason: str, request: _UndecodedRequest) -> bytes:
         route, connection, decoder, body, arrival_s = request
         row_count = find_row_count(body, route.json_bytes, route.head.is_compressed)
+        if row_count is None:  # decompressing all of it would cost as much as an answer
+            row_count = decoder.compressed_row_count if route.head.is_compressed else 1
         if not 1 <= row_count <= self.row_count_max:
             row_count = 1
         self._engine.count_refusal(reason, decoder.task_indices, row_count)
@@ -300,6 +302,8 @@ class InferenceEndpoint:
         images = None
         try:
             layout = decoder.get_layout(request)
+            if route.head.is_compressed:
+                decoder.compressed_row_count = layout.row_count
             inputs = yield from decoder.decode_inputs(request, body[json_bytes:])
             if isinstance(inputs, list):
                 images, inputs = (yield from self._open_images(inputs)), b""

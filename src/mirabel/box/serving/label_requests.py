@@ -1,20 +1,15 @@
-"""Run label requests one at a time, and end those that wait too long for the disk."""
+"""Run label requests one at a time, and complete each when its labels are on the disk."""
 
 import math
 import time
 from collections import OrderedDict, deque
-from concurrent.futures import Future
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.http import Body, HttpError, RequestHead
 from mirabel.box.serving.jobs import Job, JobRunner, Reply
-from mirabel.box.serving.label_replies import TIMEOUT_REPLY, LabelReplies, LabelReply
+from mirabel.box.serving.label_replies import LabelReplies, LabelReply
 from mirabel.box.serving.labels import LabelEndpoint
-
-DISK_TIMEOUT_S = 2.0
-# Bounds the connections that wait behind a disk that is slow but makes progress.
-QUEUE_TIMEOUT_S = 30.0
 
 _REQUEST_OVERHEAD_BYTES = 2048
 _TIME_SLICE_S = 0.001
@@ -38,9 +33,7 @@ class LabelRequests:
         # By a hash of the body: those that have had their 504. They run when no other is queued.
         self._timed_out: OrderedDict[int, _Request] = OrderedDict()
         self._queued_bytes = 0  # of both queues
-        self._matching: tuple[Job, LabelReply] | None = None
-        self._awaited: Future[Any] | None = None  # by the job, from the stored frames
-        self._awaited_until_s = math.inf
+        self._matching: LabelReply | None = None
         self._writing: deque[LabelReply] = deque()
         self.is_busy = False  # `poll_requests` has something to do or to wait for
 
@@ -51,7 +44,7 @@ class LabelRequests:
         if not (self._matching or self._queued or self._timed_out) and (
             self.endpoint.apply_recent_labels(head, body, reply)
         ):
-            self._await_writes(reply, now_s)
+            self._await_writes(reply)
             return reply
         # The factor makes large bodies leave room for smaller ones.
         queued_bytes_max = self._bytes_max - 8 * len(body)
@@ -61,7 +54,6 @@ class LabelRequests:
             message = f"refused: memory (waiting labels near buffered_bytes_max={self._bytes_max})"
             self._replies.complete_reply(reply, HttpError(503, message).encode_reply())
         else:
-            reply.timeout_at_s = now_s + DISK_TIMEOUT_S
             self._queued.append(_Request(head, body, reply))
             self._queued_bytes += len(body) + _REQUEST_OVERHEAD_BYTES
             self._start_jobs()
@@ -74,9 +66,13 @@ class LabelRequests:
         if self._queued or self._timed_out:
             self._start_jobs()
         self.endpoint.poll_writes()
-        now_s = time.monotonic()
-        wake_at_s = min(self._expire_unmatched(now_s), self._finish_writing(now_s))
-        wake_at_s = min(wake_at_s, self._replies.send_replies(now_s, is_swapping))
+        while self._writing and self._try_complete(self._writing[0]):  # writes end in order
+            self._writing.popleft()
+        wake_at_s = self._replies.send_replies(now_s := time.monotonic(), is_swapping)
+        while self._queued and self._queued[0].reply.content is not None:
+            self._defer_request(self._queued.popleft())
+        if not self._matching and (self._queued or self._timed_out):
+            wake_at_s = now_s
         has_requests = bool(self._matching or self._queued or self._timed_out)
         self.is_busy = has_requests or self._replies.is_busy or self.endpoint.is_writing
         return wake_at_s
@@ -104,61 +100,28 @@ class LabelRequests:
             self._release_request(request)
             # Its bytes are not charged to the runner, where they could refuse an inference request.
             job = Job(self.endpoint.apply_labels(*request), 0)
-            self._matching = job, request.reply
+            self._matching = request.reply
             if (result := self._jobs.start_job(job, self._finish_job)) is not None:
                 self._finish_job(result)
 
     def _finish_job(self, result: Reply) -> None:
         if self._matching is None:
             raise RuntimeError("_finish_job was called without a job")
-        (_, reply), self._matching = self._matching, None
+        reply, self._matching = self._matching, None
         if isinstance(result, bytes):
             self._replies.complete_reply(reply, result)
             return
         self.endpoint.poll_writes()
-        self._await_writes(reply, time.monotonic())
+        self._await_writes(reply)
 
-    def _await_writes(self, reply: LabelReply, now_s: float) -> None:
-        reply.timeout_at_s = now_s + DISK_TIMEOUT_S
-        if not self._try_complete(reply, now_s):
+    def _await_writes(self, reply: LabelReply) -> None:
+        if not self._try_complete(reply):
             self._writing.append(reply)
 
-    def _expire_unmatched(self, now_s: float) -> float:
-        """Time out the requests that wait for the stored frames. Return the next such time."""
-        if self._matching is None:
-            return now_s if self._queued or self._timed_out else math.inf
-        job, reply = self._matching
-        if not isinstance(job.next_step, Future) or job.next_step.done():
-            return math.inf
-        if job.next_step is not self._awaited:
-            self._awaited = job.next_step
-            self._awaited_until_s = reply.timeout_at_s = now_s + DISK_TIMEOUT_S
-        if now_s >= reply.timeout_at_s:  # the job continues, and a repeat reports its writes
-            self._replies.complete_reply(reply, TIMEOUT_REPLY)
-            reply.timeout_at_s = math.inf
-        while self._queued:
-            oldest = self._queued[0].reply
-            stalled_at_s = max(oldest.timeout_at_s, self._awaited_until_s)
-            timeout_at_s = min(stalled_at_s, oldest.arrival_s + QUEUE_TIMEOUT_S)
-            if now_s < timeout_at_s:
-                return min(reply.timeout_at_s, timeout_at_s)
-            self._replies.complete_reply(oldest, TIMEOUT_REPLY)
-            self._defer_request(self._queued.popleft())
-        return reply.timeout_at_s
-
-    def _finish_writing(self, now_s: float) -> float:
-        """Return the time of the next timeout. Writes end in order, so only the oldest matters."""
-        while self._writing and self._try_complete(self._writing[0], now_s):
-            self._writing.popleft()
-        return self._writing[0].timeout_at_s if self._writing else math.inf
-
-    def _try_complete(self, reply: LabelReply, now_s: float) -> bool:
+    def _try_complete(self, reply: LabelReply) -> bool:
         writes = reply.waiting_writes
-        while reply.ended_count < len(writes) and writes[reply.ended_count].state != "waiting":
-            reply.ended_count += 1
-            reply.timeout_at_s = now_s + DISK_TIMEOUT_S
-        if reply.content is None and reply.ended_count == len(writes):
+        while writes and writes[-1].state != "waiting":
+            writes.pop()
+        if reply.content is None and not writes:
             self._replies.complete_reply(reply, self.endpoint.report_labels(reply))
-        elif now_s >= reply.timeout_at_s:
-            self._replies.complete_reply(reply, TIMEOUT_REPLY)
         return reply.content is not None

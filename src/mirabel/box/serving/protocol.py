@@ -172,6 +172,7 @@ class RequestDecoder:
         self.model_name = model_name
         self._outputs = {output.name: output for output in list_outputs(model.spec, model_name)}
         self.task_indices = tuple(sorted({item.task_index for item in self._outputs.values()}))
+        self.compressed_row_count = 1  # of the last compressed request; the caller sets it
         self._row_count_max = row_count_max
         self._layouts: dict[tuple[object, ...], Layout] = {}
 
