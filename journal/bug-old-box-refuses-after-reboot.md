@@ -13,4 +13,4 @@ the second between its download and the restore, and the first also downloads ve
 load it. So the two act alike, and the second must not serve version 1. Only storage that is never restored separates
 them, which is `version_floor_file`. A rollback, or upgrading the box, ends the refusals.
 
-**Test.** `test_box_that_cannot_load_the_current_version_serves_after_a_reboot` is expected to fail.
+**Test.** `tests/box/agent/test_model_versions.py::test_box_that_cannot_load_the_current_version_refuses_after_a_reboot`.

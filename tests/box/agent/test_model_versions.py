@@ -1,4 +1,5 @@
 import errno
+import json
 import mmap
 import os
 import shutil
@@ -6,11 +7,13 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import safetensors.numpy
 
 from mirabel.box.agent.model_planner import DELTA_COUNT_MAX
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.storage.outbox import Outbox
 from mirabel.common.files import compute_digest
+from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
 from mirabel.wire.client import CoordinatorClient, UnavailableError, Upload
 from tests.support.fake_coordinator import BOX_ID, create_credential
 from tests.support.waiting import wait_until_async
@@ -424,3 +427,17 @@ async def test_obsolete_file_that_cannot_be_deleted_blocks_no_version(box, fleet
     for _ in range(3):
         await box.wait_for_version(fleet.commit_version().version)
     assert sum(path.is_file() for path in box.data_dir.glob("models/*")) == 2
+
+
+async def test_box_that_cannot_load_the_current_version_refuses_after_a_reboot(box, fleet):
+    """Without a floor, it may have served that version before its disk was restored."""
+    await box.boot()
+    await box.wait_for_version(1)
+    metadata = {_METADATA_KEY: json.dumps({"format": NEWEST_FORMAT + 1})}
+    content = safetensors.numpy.save(dict(fleet.model.initialize_weights(2)), metadata)
+    fleet.add_version(fleet.add_file(content))
+    await box.wait_for_requests("/v1/reports", 3)
+    assert box.get_version() == 1
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 12)
+    assert not box.get_version()
