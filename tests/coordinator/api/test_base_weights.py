@@ -170,7 +170,7 @@ async def test_version_1_may_be_anchored(replica):
 async def test_alarms_shorten_a_short_period_only_if_the_model_trains_scales(replica, monkeypatch):
     async def send_alarm(box_id, task_indices=(0,)):
         demand = DemandReport(1, 1, 1.0, *[(0,)] * 5, alarm_task_indices=task_indices)
-        report = Report(box_id, demand, 1, 0, 0, software_version="0.3.0", model_format=3)
+        report = Report(box_id, demand, 1, 0, 0, model_format=3)
         return await replica.create_client(box_id).send_report(report)
 
     async def is_shortened():

@@ -20,7 +20,7 @@ def adapt_directive(
     directive: Directive, report: Report, is_early: bool, period_s: float, update_bytes: float
 ) -> Directive:
     """Return `directive` unchanged, unless an agent of 0.4.0 has yet to upload in its round."""
-    is_old = report.announced_round is None and (report.software_version or "").startswith("0.4")
+    is_old = report.announced_round is None and report.software_version is not None
     # With the true end, a box that has uploaded asks for the next version in time.
     if not (is_old and directive.lacks_update) or directive.frozen or directive.remaining_s <= 0:
         return directive
