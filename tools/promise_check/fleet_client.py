@@ -266,6 +266,7 @@ class FleetClient:
             digest=pointer["digest"],
             variant_digests=[item["digest"][:16] for item in pointer.get("variants", ())],
             stored_digests=[digest[:16] for digest in status["stored_models"]],
+            remaining_s=fleet["remaining_s"],
         )
         self._history.replica_views.append(view)
         if view.round >= self.round or len(self._urls) == 1:

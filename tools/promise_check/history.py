@@ -107,6 +107,7 @@ class ReplicaView(Struct):
     digest: str
     variant_digests: list[str]
     stored_digests: list[str]
+    remaining_s: float = 0.0
 
 
 class ManifestView(Struct):

@@ -2,9 +2,12 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tools.promise_check import model
 from tools.promise_check.faults import CANARY_BOX_ID, ISOLATION_BOX_ID
 from tools.promise_check.history import NO_REPLY, Download, History, Inference, LabelPost, Manifest
+from tools.promise_check.round_checks import list_timely_acceptances
 from tools.promise_check.throughput_checks import refuse_most_requests
 
 
@@ -71,6 +74,12 @@ def accept_corrupt_upload(history: History) -> None:
 
 def remove_updates(history: History) -> None:
     find_manifest(history)["updates"].clear()
+
+
+def drop_accepted_update(history: History) -> None:
+    """Make it appear that a box which no manifest lists got 202 in time."""
+    upload = list_timely_acceptances(history)[0]
+    history.uploads.append(replace(upload, box_id="stranger"))
 
 
 def repeat_update(history: History) -> None:
@@ -194,6 +203,7 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P3 version_decreased": lower_answer_version,
     "P4 wrong_receipt": accept_corrupt_upload,
     "P4 receipt_dropped": remove_updates,
+    "P4 accepted_update_dropped": drop_accepted_update,
     "P4 counted_twice": repeat_update,
     "P4 weights_differ_from_manifest": halve_listed_weight,
     "P5 service_depends_on_trainer": block_on_trainer,

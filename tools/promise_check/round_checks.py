@@ -6,12 +6,14 @@ from collections import Counter, defaultdict
 
 from tools.promise_check import model
 from tools.promise_check.evidence import Export, Result
-from tools.promise_check.history import History, Manifest
+from tools.promise_check.history import History, Manifest, Upload
 from tools.promise_check.model_checks import PUBLIC_CONTRIBUTOR_COUNT_MIN
 
 _MANIFEST_KEYS = {"round", "status", "reason", "version", "base_version", "model_digest"}
 _MANIFEST_KEYS |= {"task_weights", "updates", "rejected", "commit_delay_s", "variants"}
 _REPAIR_S = 3.0  # from when the last replica listens again
+_NOTICE_S = 1.5  # an early commit moves a round's end no closer than this
+_DEADLINE_SKEW_S = 0.25  # between replicas
 _STEP_REJECTION_REASONS = {"validation_failed", "dominated_refused_step", "no_examples"}
 
 
@@ -195,6 +197,54 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
     result.figures["spool"] = f"{spooled_count} of the {len(slow)} slow uploads that were accepted"
 
 
+def list_timely_acceptances(history: History) -> list[Upload]:
+    """Return the uploads that got 202 before their round's end, and that nothing may withdraw.
+
+    A command may end a round or revoke a box at any moment, and the copies are unsynced.
+    """
+    ends_s, decided_s = defaultdict(float), defaultdict(lambda: math.inf)
+    for view in history.replica_views:
+        end_s = view.sent_s + min(view.remaining_s, _NOTICE_S) - _DEADLINE_SKEW_S
+        ends_s[view.round] = max(ends_s[view.round], end_s)
+        decided_s[view.round - 1] = min(decided_s[view.round - 1], view.received_s)
+    kills = [f for f in history.faults if f.kind in ("kill", "terminate", "kill_main")]
+    kills = [fault for fault in kills if fault.node_id.startswith("coord")]
+    skips = history.list_commands("publish", "promote", "rollback", "restore")
+
+    def may_be_lost(upload: Upload) -> bool:
+        start_s, end_s = upload.sent_s, decided_s[upload.round]
+        killed_ids = {f.node_id for f in kills if f.start_s < end_s and f.end_s > start_s}
+        changes = history.list_commands("revoke", "enroll")
+        changes = [item for item in changes if item.arguments[1] == upload.box_id]
+        return (
+            2 * len(killed_ids) > history.replica_count
+            or any(item.started_s < end_s and item.finished_s > start_s for item in changes)
+            or any(item.started_s < upload.received_s < item.finished_s for item in skips)
+        )
+
+    lost_rounds = list_lost_rounds(history)
+    return [
+        upload
+        for upload in history.uploads
+        if upload.status == 202
+        and upload.received_s < ends_s[upload.round]
+        and not (upload.round in lost_rounds or may_be_lost(upload))
+    ]
+
+
+def check_acceptances(history: History, exports: dict[int, Export], result: Result) -> None:
+    manifests = history.get_manifests()
+    timely = [item for item in list_timely_acceptances(history) if item.round in manifests]
+    for upload in timely:
+        manifest = manifests[upload.round]
+        if all(
+            item["box_id"] != upload.box_id for item in manifest["updates"] + manifest["rejected"]
+        ):
+            result.add_violation("P4 accepted_update_dropped", repr(upload))
+    accepted_count = sum(upload.status == 202 for upload in history.uploads)
+    result.figures["acceptances"] = f"{len(timely)} of {accepted_count} had to be listed"
+
+
 def check_manifests(history: History, exports: dict[int, Export], result: Result) -> None:
     sent = {(upload.round, upload.box_id, upload.digest) for upload in history.uploads}
     counted = Counter()
@@ -258,5 +308,5 @@ def check_credentials(history: History, exports: dict[int, Export], result: Resu
 
 CHECKS = (
     *(check_chain, check_replicas, check_stores, check_receipts, check_manifests),
-    *(check_freezes, check_credentials),
+    *(check_acceptances, check_freezes, check_credentials),
 )

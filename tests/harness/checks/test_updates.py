@@ -1,7 +1,8 @@
 import pytest
 
+from mirabel.harness.history.events import AcceptanceObservation
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate, VariantRecord
-from tests.support.histories import create_digest, create_manifest
+from tests.support.histories import REPLICA_IDS, create_digest, create_manifest
 
 UPDATE = CountedUpdate("box-0000", create_digest(101), 0.5)
 REJECTION = RejectedUpdate("box-0000", "invalid")
@@ -49,6 +50,27 @@ def test_only_the_open_round_may_lack_a_manifest(history, number, expected):
     history.add_rounds(create_manifest(1))
     history.add_receipt(number, "box-0000", UPDATE.digest)
     assert history.count_violations() == expected
+
+
+@pytest.mark.parametrize(
+    ("box_id", "time_s", "crashed_count", "expected"),
+    [
+        pytest.param("box-0000", 19.0, 0, {}, id="listed"),
+        pytest.param("box-0002", 19.0, 0, {"accepted_update_dropped": 1}, id="omitted"),
+        pytest.param("box-0002", 19.0, 1, {"accepted_update_dropped": 1}, id="one crash"),
+        pytest.param("box-0002", 19.0, 2, {}, id="a majority crashed"),
+        pytest.param("box-0002", 20.1, 0, {}, id="after the end"),
+    ],
+)
+def test_update_that_got_202_in_time_must_be_listed(
+    history, box_id, time_s, crashed_count, expected
+):
+    history.add_poll(18.5, REPLICA_IDS[0], 1, [1])
+    history.events.append(AcceptanceObservation(time_s=time_s, round=1, box_id=box_id))
+    crashed = {"target": "coordinator", "replica_ids": REPLICA_IDS[:crashed_count]}
+    history.add_injection("crash", 19.5, 19.9, (), **crashed)
+    history.add_rounds(create_manifest(1))
+    assert history.count_violations("P4") == expected
 
 
 def test_a_wiped_box_must_have_its_receipted_update_counted(history):

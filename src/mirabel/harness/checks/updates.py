@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
+from mirabel.harness.checks.acceptances import check_acceptances
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
 from mirabel.harness.history.events import EventLog, ReceiptObservation
 from mirabel.harness.history.run import RunInfo
@@ -35,6 +36,7 @@ def check_updates(run: RunInfo, events: EventLog) -> Finding:
     cases = [
         *_check_uniqueness(manifests),
         *_check_receipts(manifests, receipts),
+        *check_acceptances(run, events),
         *(() if is_central else _check_variants(manifests)),
         *_check_weights(manifests, run.task_names),
     ]

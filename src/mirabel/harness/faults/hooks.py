@@ -24,7 +24,12 @@ from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import ClockSkew, DiskHang, Throttle
 from mirabel.harness.faults.disks import hang_disk_while
 from mirabel.harness.faults.updates import UpdateFaults
-from mirabel.harness.history.events import EventWriter, ReceiptObservation, Transfer
+from mirabel.harness.history.events import (
+    AcceptanceObservation,
+    EventWriter,
+    ReceiptObservation,
+    Transfer,
+)
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
 from mirabel.learning.model.model import Model, preload_model
@@ -117,6 +122,11 @@ class ScenarioHooks(BoxHooks):
             time_s = max(self._clock.get_time_s(), 0.0)
             self._writer.append_event(ReceiptObservation(time_s=time_s, receipt=receipt))
 
+    def record_acceptance(self, upload: Upload) -> None:
+        time_s = max(self._clock.get_time_s(), 0.0)
+        event = AcceptanceObservation(time_s=time_s, round=upload.round, box_id=upload.box_id)
+        self._writer.append_event(event)
+
     def on_bytes_transferred(self, sent_bytes: int, received_bytes: int) -> None:
         # The first download of version 1 is installation, not the cost of a round.
         if (time_s := self._clock.get_time_s()) >= 0:
@@ -159,6 +169,8 @@ class _ScenarioClient(CoordinatorClient):
             self._start_duplicates(upload)
             raise
         hooks.record_receipt(receipt)
+        if receipt is None:
+            hooks.record_acceptance(upload)
         self._start_duplicates(upload)
         return receipt
 

@@ -59,6 +59,13 @@ class ReceiptObservation(Event, frozen=True, kw_only=True):
     receipt: Receipt
 
 
+class AcceptanceObservation(Event, frozen=True, kw_only=True):
+    """A box got 202 for its update."""
+
+    round: int
+    box_id: str
+
+
 class TaskWeightSample(Event, frozen=True, kw_only=True):
     weights: tuple[float, ...]  # the leader's, by task index
 
@@ -101,6 +108,7 @@ _DECODER = msgspec.json.Decoder(
     | ManifestObservation
     | ReplicaObservation
     | ReceiptObservation
+    | AcceptanceObservation
     | TaskWeightSample
     | ComputeSample
     | Transfer
