@@ -273,6 +273,10 @@ def test_a_failure_delays_no_round_that_has_every_update(silence_s):
     assert measure_close_delay_s(b=uploads) < 0.1
 
 
+def test_slow_heartbeats_delay_no_round_that_has_every_update():
+    assert measure_close_delay_s(b=ScheduledUploads([-4] * 10, silence_s=(-0.1, math.inf))) < 0.3
+
+
 @pytest.mark.parametrize(("reported_s", "expected_s"), [(-13, 0), (-14.5, 1), (math.inf, 1)])
 def test_failure_does_not_excuse_a_silence_that_began_after_it(reported_s, expected_s):
     missing = ScheduledUploads([math.inf], math.inf, worker_failure_s=-14, reported_s=reported_s)

@@ -52,6 +52,29 @@ def test_upload_with_a_round_trip_of_1_s_reaches_a_returned_quorum(monkeypatch):
     assert measure_directive_delay_max_s(monkeypatch, "c") <= limit_s
 
 
+@pytest.mark.parametrize(
+    ("round_trip_s", "probe_s", "expected_url"),
+    [
+        pytest.param(0.8, 0.2, "b", id="the replica's link is congested"),
+        pytest.param(0.8, 0.9, "a", id="the box's link is congested"),
+        pytest.param(0.05, 0.01, "a", id="the replica is only busy"),
+    ],
+)
+def test_overdue_upload_leaves_a_congested_replica(
+    monkeypatch, round_trip_s, probe_s, expected_url
+):
+    async def watch_upload(client):
+        attempt = _Attempt("a", asyncio.get_running_loop().create_future())
+        attempt.connection = Mock(read_progress=lambda: Progress(1, 0.0, round_trip_s))
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(client._wait_while_healthy(attempt, UPLOAD, 0.0), 2.5)
+        urls.append(client.current_url)
+
+    urls = []
+    measure_success_time_s(monkeypatch, OutageSession("", 0, probe_s), watch_upload)
+    assert urls == [expected_url]
+
+
 def measure_abort_time_s(monkeypatch, slow_reply_s):
     """Return when a client aborts a stalled upload whose replica answers each probe in 0.6 s."""
 

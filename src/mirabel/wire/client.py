@@ -61,8 +61,10 @@ DEAD_CONNECTION_TIMEOUT_FACTOR = 1.5
 # In an outage, an upload probes a majority of the replicas within this time, and so a member of any
 # quorum. A round waits only `FAILOVER_DURATION_S` after a quorum's return.
 MAJORITY_PROBE_DURATION_S = 5.0
+CONGESTED_ROUND_TRIP_S = 0.25  # an overdue upload with a longer one looks for a faster replica
 
 _SUCCESS_STATUSES = (HTTPStatus.OK, HTTPStatus.ACCEPTED, HTTPStatus.PARTIAL_CONTENT)
+
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 
 
@@ -446,6 +448,8 @@ class CoordinatorClient:
         stall_timeout_s = self._base_timeout_s / 2
         previous_counts = None
         while await self._wait_for_probe_time(attempt, stall_timeout_s, expected_s):
+            if await self._leave_congested_replica(attempt):
+                return
             if not (health := await self._check_health(attempt.url)):
                 return
             progress, counts = attempt.connection.read_progress(), None
@@ -459,6 +463,20 @@ class CoordinatorClient:
             previous_counts = counts
             # Each probe may cost an overloaded replica a handshake, so the intervals double.
             stall_timeout_s = dead_timeout_s if counts else 2 * stall_timeout_s
+
+    async def _leave_congested_replica(self, attempt: _Attempt) -> bool:
+        """Move to the next replica if it answers within one round trip of a slow `attempt`.
+
+        The queue is then on the replica's link. On the box's own, it would delay every replica.
+        """
+        round_trip_s = attempt.connection.read_progress().round_trip_s
+        url = self.urls[(self.urls.index(attempt.url) + 1) % len(self.urls)]
+        if round_trip_s > CONGESTED_ROUND_TRIP_S and url != attempt.url == self.current_url:
+            with contextlib.suppress(TimeoutError, UnavailableError, RefusedError):
+                await asyncio.wait_for(self._get(f"{url}/v1/health", Health), round_trip_s)
+                self.fail_over_from(attempt.url)
+                return True
+        return False
 
     async def _wait_for_probe_time(
         self, attempt: _Attempt, stall_timeout_s: float, expected_s: float

@@ -11,13 +11,14 @@ from aiohttp.http import StreamWriter
 
 CHUNK_BYTES = 1 << 18  # bounds what the transport copies into its write buffer
 # From `struct tcp_info` in linux/tcp.h: tcpi_retransmits, tcpi_probes, tcpi_last_ack_recv,
-# tcpi_bytes_acked and tcpi_bytes_received.
-_TCP_INFO = struct.Struct("2xBB52xI60xQQ")
+# tcpi_rtt, tcpi_bytes_acked and tcpi_bytes_received.
+_TCP_INFO = struct.Struct("2xBB52xI8xI48xQQ")
 
 
 class Progress(NamedTuple):
     transferred_bytes: int = 0  # those acknowledged, and those received, such as interim replies
     silence_s: float = 0.0  # since the last acknowledgement, if retransmissions go unanswered
+    round_trip_s: float = 0.0  # smoothed; a busy replica's kernel still acknowledges at once
 
 
 class UploadConnection:
@@ -52,12 +53,11 @@ class UploadConnection:
         if (connection := self._get_socket()) is None:
             return Progress()
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        retransmit_count, probe_count, silence_ms, *byte_counts = _TCP_INFO.unpack(
+        retransmit_count, probe_count, silence_ms, round_trip_us, *byte_counts = _TCP_INFO.unpack(
             info.ljust(_TCP_INFO.size, b"\0")
         )
-        return Progress(
-            sum(byte_counts), silence_ms / 1000 if retransmit_count + probe_count > 1 else 0
-        )
+        silence_s = silence_ms / 1000 if retransmit_count + probe_count > 1 else 0
+        return Progress(sum(byte_counts), silence_s, round_trip_us / 1e6)
 
     def _get_socket(self) -> socket.socket | None:
         if self._transport is None or self._transport.is_closing():

@@ -51,6 +51,10 @@ class RoundProgress(NamedTuple):
     has_every_replica: bool  # `activities` does, so no upload is unseen
     is_early: bool = False
 
+    @property
+    def has_every_announced_update(self) -> bool:
+        return bool(self.expected) and all(key in self.held_box_ids for key in self.expected)
+
 
 def compute_missing_fraction(
     expected: Mapping[str, RosterEntry], missing_ids: Collection[str], held_count: int

@@ -1,6 +1,7 @@
 """Applies the closing rule, and chooses which replica closes. Only liveness depends on either."""
 
 import asyncio
+import contextlib
 import logging
 
 from mirabel.common.backoff import generate_backoffs
@@ -20,6 +21,7 @@ logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 0.25
 POLL_INTERVAL_S = 0.05
+SLOW_PEER_TIMEOUT_S = 0.2
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
 ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
 
@@ -64,7 +66,7 @@ class RoundTimer:
             if node.waiting_reason is None:  # no box can upload during an outage or a pause
                 waited_s += min(elapsed_s, -remaining_s, PAUSE_DURATION_MAX_S)
             if is_due():
-                await node.refresh_heartbeats()  # an upload may have begun since the last ones
+                await self._refresh_heartbeats()
                 if is_due():
                     try:
                         await self._close_round(head, waited_s)
@@ -72,6 +74,13 @@ class RoundTimer:
                         self._record_failure(head, error)
                         await asyncio.sleep(next(backoffs_s))
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _refresh_heartbeats(self) -> None:
+        """An upload may have begun since the last ones, or a peer with missing boxes failed."""
+        is_complete = self._node.get_progress().has_every_announced_update
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(SLOW_PEER_TIMEOUT_S if is_complete else None):
+                await asyncio.shield(self._node.refresh_heartbeats())
 
     async def _close_round(self, head: Head, waited_s: float) -> None:
         node = self._node
