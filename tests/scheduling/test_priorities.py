@@ -88,7 +88,7 @@ def create_plan(*entries):
     """Each entry is a name, a due time in ms and whether it is pipelined. A row takes 10 ms."""
     plan = Plan(LatencyModel(0.0, 0.01), batch_rows_max=1)
     for entry in entries:
-        plan.add_entry(create_entry(*entry), plan.find_batch(1, 0.0)[0], entry[1] / 1000)
+        plan.add_entry(create_entry(*entry), plan.find_batch(1, 0.0, 0.0)[0], entry[1] / 1000)
     return plan
 
 

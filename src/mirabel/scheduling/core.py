@@ -8,6 +8,8 @@ the simulator and the tests all run this loop around it:
     submit(...), for each request that has arrived
     start_batch(now_s), run the batch that it returns, and fail the requests in `expired`
 
+With several workers, the caller starts every batch that it can, and names each that it finishes.
+
 A device that works by itself is replayed: it runs in the time of the receive timestamps, so it
 needs no wake-up to start a batch. Before each `submit`, the caller then also finishes and starts
 the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`. It may skip that
@@ -22,6 +24,7 @@ from typing import Generic, Literal
 from mirabel.scheduling.arrivals import ALL_TASKS_ROUTE, Arrivals
 from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.parallel_plan import ParallelPlan
 from mirabel.scheduling.plan import OVERHEAD_MIN_S, Batch, Entry, Plan, R
 from mirabel.scheduling.priorities import Priorities
 from mirabel.scheduling.refusal_budget import RefusalBudget
@@ -105,8 +108,9 @@ class ServingCore(Generic[R]):
         self._timeout_min_s = self._default_timeout_s = self._priorities.get_configured_timeout()
         self._has_overhead = _has_overhead(latency)
 
-        self._plan = Plan[R](latency, settings.batch_rows_max)
-        self._running: Batch[R] | None = None
+        self._running: list[Batch[R]] = []
+        self._is_parallel = latency.worker_count > 1
+        self._plan = self._create_plan(latency, settings.batch_rows_max)
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
         self._idle_read_delay_s = 0.0
@@ -115,9 +119,7 @@ class ServingCore(Generic[R]):
         self._is_overloaded = self._needs_probe = self._is_shedding = False
         self._overloading_tasks: set[tuple[int, ...]] = set()  # refused since a batch last ended
         self._overlapped_at_s = self._updated_at_s = self._short_timeout_at_s = -math.inf
-        # The last batch: its start, its predicted or actual end, and the stalls that it has met.
-        self._started_at_s = self._free_at_s = -math.inf
-        self._stalled_s = 0.0
+        self._free_at_s = -math.inf  # the predicted or actual end of the batch that frees a worker
         self._offered_at_s = self._planned_at_s = -math.inf  # the last request; the plan's first
         self._reserved_until_s = -math.inf  # heavy routes are refused, so that training runs
         # As planned by the last wait: when the loop runs again, and when it reads input.
@@ -170,11 +172,11 @@ class ServingCore(Generic[R]):
         second_pass_s = 0.0
         if is_queued := batches or self._running:
             self._overlapped_at_s = time_s
-            if not self.is_replaying and self.has_backlog():
+            if not (self.is_replaying or self._is_parallel) and self.has_backlog():
                 start_s += _INPUT_SLICE_S * len(batches)
             if self.reserves_second_pass and self.stable_cameras:
                 second_pass_s = plan.predict_second_pass(camera, self.stable_cameras)
-        batch, finish_s = plan.find_batch(row_count, start_s + work_s, second_pass_s)
+        batch, finish_s = plan.find_batch(row_count, start_s, work_s, second_pass_s)
         entry = Entry(
             request, camera, row_count, decode_s, deadline_s, margin_factor, due_s, is_pipelined
         )
@@ -242,18 +244,23 @@ class ServingCore(Generic[R]):
         self._offered_at_s, self.idle_until_s = max(self._offered_at_s, now_s), -math.inf
         batches.append(Batch([], decode_s=duration_s, is_closed=True, is_reservation=True))
 
+    def drain_workers(self, is_draining: bool) -> None:
+        """Plan for, or no longer for, a moment in which no batch runs."""
+        self._plan.is_draining = is_draining
+
     def try_replace_latency(self, latency: LatencyModel, now_s: float) -> bool:
         """Adopt the next model's `latency`, between two batches, if the plan stays on time."""
         expected = copy.copy(self.latency)
         slowdown = max(1.0, expected.row_s / expected.calibrated_row_s)
         expected.overhead_s = slowdown * latency.overhead_s
         expected.row_s = slowdown * latency.row_s
-        trial, plan = (Plan[R](item, self._plan.batch_rows_max) for item in (expected, latency))
+        expected.worker_count, row_count_max = latency.worker_count, self._plan.batch_rows_max
+        trial, plan = (self._create_plan(item, row_count_max) for item in (expected, latency))
         trial.batches = plan.batches = self._plan.batches
         if trial.compute_slack(now_s) < 0:
             return False
         self.latency, self._plan, self._has_overhead = latency, plan, _has_overhead(latency)
-        self.idle_until_s = -math.inf
+        self.idle_until_s, self._is_parallel = -math.inf, latency.worker_count > 1
         return True
 
     def check_arrival(self, arrival_s: float, now_s: float) -> Refusal | None:
@@ -287,7 +294,7 @@ class ServingCore(Generic[R]):
 
         Each of those requests needs its reply in time too, even if that is a refusal.
         """
-        if self.is_replaying or not self.has_backlog():
+        if self.is_replaying or self._is_parallel or not self.has_backlog():
             return False
         if now_s - self._free_at_s > _INPUT_FRACTION * self._deadline_s:
             return False
@@ -303,7 +310,11 @@ class ServingCore(Generic[R]):
         host = self.host
         self.record_wake(now_s)  # the loop may have been stalled while it ran
         batches, self.read_delay_s = self._plan.batches, 0.0
-        if self._running:
+        if self._running and self._is_parallel:
+            # A worker wakes the caller. The timer tells a stopped process from a slow worker.
+            until_s = now_s + host.guard_s * (not self._has_free_worker(now_s))
+            may_defer_input = False
+        elif self._running:
             until_s = completion_s
         elif batches or self._needs_probe:
             until_s = self._get_start_time(now_s)
@@ -338,7 +349,8 @@ class ServingCore(Generic[R]):
         planned_s, self._wake_at_s, self.idle_until_s = self._wake_at_s, now_s, -math.inf
         if (delay_s := now_s - planned_s) > self.host.stall_min_s:
             self._record_stall(planned_s, now_s)
-            self._stalled_s += delay_s
+            for batch in self._running:
+                batch.stalled_s += delay_s
         if self._is_timed:
             self._record_lateness(delay_s, now_s)
         if (elapsed_s := now_s - self._updated_at_s) >= _UPDATE_INTERVAL_S and (
@@ -356,8 +368,11 @@ class ServingCore(Generic[R]):
     def start_batch(self, now_s: float, until_s: float = math.inf) -> Batch[R] | None:
         """Remove the next batch from the plan if it is due, and starts before `until_s`."""
         latency, plan, host = self.latency, self._plan, self.host
-        if self._running or not (plan.batches or self._needs_probe):
+        if not (plan.batches or self._needs_probe):
             return None
+        if self._running and not (self._is_parallel and self._has_free_worker(now_s)):
+            return None
+        plan.is_draining = False
         start_s = self._get_start_time(now_s)
         if not self.is_replaying:  # a wait for less than the overhead is not worth a wake-up
             start_s = max(now_s, start_s - latency.overhead_s)
@@ -372,52 +387,70 @@ class ServingCore(Generic[R]):
         if not (plan.batches or self._needs_probe):
             return None
         # With batches in line, the time for input between two of them is part of the service time.
-        is_in_line = len(plan.batches) > 1 and not self.is_replaying
-        self._started_at_s = self._free_at_s if is_in_line else start_s
+        is_in_line = len(plan.batches) > 1 and not (self.is_replaying or self._is_parallel)
+        timed_from_s = self._free_at_s if is_in_line else start_s
         if self.stable_cameras and plan.batches:
             may_divide = self.reserves_second_pass or self.utilization <= _TWO_MODEL_UTILIZATION_MAX
             plan.separate_cameras(self.stable_cameras, may_divide, start_s)
-        self._running = batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
-        self._needs_probe, self._stalled_s = False, 0.0
+        batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
+        self._running.append(batch)
+        self._needs_probe = False
         if batch.is_reservation:  # it cannot be replayed
             start_s = now_s
-        self._free_at_s = start_s + latency.predict_duration(batch.row_count, batch.decode_s)
-        batch.start_s = start_s
+        batch.start_s, batch.timed_from_s = start_s, timed_from_s
+        batch.end_s = start_s + latency.predict_duration(batch.row_count, batch.decode_s)
+        if not self._is_parallel:  # that plan has each worker's time
+            self._free_at_s = batch.end_s
         return batch
 
-    def finish_batch(self, duration_s: float, now_s: float, decode_s: float = 0.0) -> None:
-        """Record that the running batch took `duration_s`, and was answered by `now_s`.
+    def finish_batch(
+        self, duration_s: float, now_s: float, decode_s: float = 0.0, batch: Batch[R] | None = None
+    ) -> None:
+        """Record that `batch`, by default the only running one, took `duration_s`.
 
-        `decode_s` is the part of that time which its decoding took.
+        It was answered by `now_s`. `decode_s` is the part of that time which its decoding took.
         """
-        batch, self._running, latency = self._running, None, self.latency
-        self.idle_until_s = -math.inf
-        if batch is None:
-            raise RuntimeError("finish_batch was called with no running batch")
+        latency, running, self.idle_until_s = self.latency, self._running, -math.inf
+        batch = running.pop(0 if batch is None else [*map(id, running)].index(id(batch)))
         if batch.is_reservation:
             self._free_at_s = now_s
             return
-        end_s = self._started_at_s + duration_s if self.is_replaying else now_s
-        if end_s - self._free_at_s > self.host.stall_min_s:
-            self._record_stall(self._free_at_s, end_s)
+        end_s = batch.timed_from_s + duration_s if self.is_replaying else now_s
+        if end_s - batch.end_s > self.host.stall_min_s:
+            self._record_stall(batch.end_s, end_s, self._is_parallel)
         self._free_at_s = end_s
         self._overloading_tasks.clear()
         if not self.is_replaying:  # a batch on the caller's thread is not a stall
             self._wake_at_s = self._read_at_s = now_s
         # The usual wake-up latency is part of the service time. Anything longer is a stall.
-        wake_s = end_s - self._started_at_s - duration_s
+        wake_s = end_s - batch.timed_from_s - duration_s
         wake_s = wake_s if 0 < wake_s < self.host.stall_min_s / 2 else 0.0
         rows_s = duration_s - decode_s
-        if self._stalled_s:  # the margin covers a stall, so it must not slow the estimate too
+        if batch.stalled_s:  # the margin covers a stall, so it must not slow the estimate too
             expected_s = min(rows_s, latency.predict_duration(batch.row_count))
-            rows_s = max(rows_s - self._stalled_s, expected_s)
+            rows_s = max(rows_s - batch.stalled_s, expected_s)
         latency.record_decoding(batch.decode_s, decode_s)
         latency.record_batch(batch.row_count, rows_s, wake_s, self._deadline_s)
 
     def get_slack(self, now_s: float) -> float:
         """Return how long the caller may block before an admitted request enters its margin."""
-        slack_s = self._running.due_s - now_s if self._running else math.inf
-        return min(slack_s, self._plan.compute_slack(now_s))
+        slacks_s = [batch.due_s - now_s for batch in self._running]
+        return min([*slacks_s, self._plan.compute_slack(now_s)])
+
+    def _create_plan(self, latency: LatencyModel, batch_rows_max: int) -> Plan[R]:
+        if latency.worker_count > 1:
+            return ParallelPlan(latency, batch_rows_max, self._running)
+        return Plan(latency, batch_rows_max)
+
+    def _has_free_worker(self, now_s: float) -> bool:
+        """Return whether the first batch of the plan can start beside those that are running."""
+        plan, running = self._plan, self._running
+        if not plan.batches or len(running) == self.latency.worker_count:
+            return False
+        if running[0].is_reservation or plan.batches[0].is_reservation:
+            return False
+        # Requests that were admitted before a drain was planned may have no time for it.
+        return not plan.is_draining or plan.compute_slack(now_s) < -self.host.guard_s
 
     def _record_timeout(self, timeout_s: float, now_s: float) -> float:
         """Return the part of the margin that `timeout_s` affords. It meets the same stalls."""
@@ -436,12 +469,13 @@ class ServingCore(Generic[R]):
         """Return the slack that a request must leave for those that may overtake it."""
         window_s, latency = max(0.0, min(2 * wait_s, wait_max_s)), self.latency
         count, work_s = self._priorities.predict_higher_work(priority, window_s, latency.row_s)
-        return work_s + min(count, len(self._plan.batches) + 1) * latency.overhead_s
+        work_s += min(count, len(self._plan.batches) + 1) * latency.overhead_s
+        return work_s / latency.worker_count
 
-    def _record_stall(self, start_s: float, now_s: float) -> None:
+    def _record_stall(self, start_s: float, now_s: float, is_queued: bool = False) -> None:
         if now_s - start_s > self.host.stall_min_s:
             self.idle_until_s = self.unchecked_age_s = -math.inf
-            self.host.record_stall(start_s, now_s)
+            self.host.record_stall(start_s, now_s, is_queued)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
             if self._target_s:  # a box that is late enough never sets a timer
                 self._record_lateness(now_s - start_s, now_s)
@@ -490,9 +524,10 @@ class ServingCore(Generic[R]):
             self._lead_s -= work_s
         elif self._is_overloaded and self._may_wait and budget.may_reserve:
             # Waiting has not used the allowance, so the queue drains and the device then idles.
-            _, drained_s = self._plan.find_batch(0, max(self._free_at_s, now_s))
+            _, drained_s = self._plan.find_batch(0, max(self._free_at_s, now_s), 0.0)
             self._reserved_until_s = drained_s + self._deadline_s
-            budget.debt_row_count = self._deadline_s * self._arrivals.compute_service_rate()
+            rows_per_s = self.latency.worker_count * self._arrivals.compute_service_rate()
+            budget.debt_row_count = self._deadline_s * rows_per_s
         return reason
 
     def _update_estimates(self, now_s: float) -> None:
@@ -501,7 +536,8 @@ class ServingCore(Generic[R]):
         budget.repay_debt(arrivals.offered_row_count, arrivals.rows_per_s, self.has_drift)
         arrivals.update_rate(elapsed_s)
         self.host.update_margin(latency.predict_duration(1), now_s)
-        self.utilization = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
+        work = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
+        self.utilization = work / latency.worker_count
         self._is_overloaded = self.utilization > _OVERLOAD_UTILIZATION
         self._early_s = max(self._deadline_s - self._target_s, arrivals.get_hidden_pause())
         self._timeout_min_s += _TIMEOUT_GAIN * (self._default_timeout_s - self._timeout_min_s)
@@ -515,6 +551,7 @@ class ServingCore(Generic[R]):
         )
         is_useful = is_busy and budget.may_wait and (self._has_overhead or budget.is_learning)
         self.is_lazy = self._may_wait and (bool(self._target_s) or is_useful)
+        self.is_lazy &= not self._is_parallel  # while one worker waits, the next takes the rows
         is_delayable = (
             self._may_wait
             and self._target_s

@@ -59,15 +59,19 @@ class HostModel:
         self._jitter_s = 0.0  # what ordinary delays add to a periodic stop, beyond `guard_s`
         self._running_until_s = -math.inf  # no stall is expected before this
 
-    def record_stall(self, start_s: float, end_s: float) -> None:
-        """Call `update_margin` next. Reports that overlap are effects of one stall."""
+    def record_stall(self, start_s: float, end_s: float, is_queued: bool = False) -> None:
+        """Call `update_margin` next. Reports that overlap are effects of one stall.
+
+        `is_queued` states that the process ran meanwhile, so that only one of its threads waited.
+        """
         stalls = self._stalls
         self._forget_stalls(start_s)
         if stalls and start_s < stalls[-1].end_s:
             stalls[-1] = stalls[-1]._replace(start_s=min(start_s, stalls[-1].start_s))
         else:
             stalls.append(_Stall(start_s, end_s, stalls[-1].end_s if stalls else -math.inf))
-            self._was_queued = self._read_queue_wait(start_s, end_s) > (end_s - start_s) / 2
+            wait_s = self._read_queue_wait(start_s, end_s)
+            self._was_queued = is_queued or wait_s > (end_s - start_s) / 2
 
     def record_lateness(self, lateness_s: float, now_s: float) -> float:
         """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`."""

@@ -16,7 +16,8 @@ _SAMPLE_COUNT = 5
 
 
 class LatencyModel:
-    def __init__(self, overhead_s: float, row_s: float) -> None:
+    def __init__(self, overhead_s: float, row_s: float, worker_count: int = 1) -> None:
+        self.worker_count = worker_count  # so many batches run at once, each at this speed
         self.overhead_s = self.calibrated_overhead_s = overhead_s
         self.row_s = self.calibrated_row_s = row_s
         self._slowdowns = deque([1.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)

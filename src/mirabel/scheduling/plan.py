@@ -34,6 +34,9 @@ class Batch(msgspec.Struct, Generic[R], gc=False):
     due_s: float = math.inf  # the earliest deadline less its margin
     is_closed: bool = False  # no request joins it
     start_s: float = math.inf  # once it has started; in the past, if the device is replayed
+    end_s: float = math.inf  # as predicted at its start
+    timed_from_s: float = math.inf  # its start, or with batches in line the end of the previous one
+    stalled_s: float = 0.0  # the stalls that it has met
     is_stable: bool = False  # all of its requests are for the second model
     second_pass_s: float = 0.0  # the part of `decode_s` that is reserved to run two models
     is_mixed: bool = False  # only some are, and there is no time to run them apart
@@ -44,6 +47,7 @@ class Plan(Generic[R]):
     def __init__(self, latency: LatencyModel, batch_rows_max: int) -> None:
         self.batches: list[Batch[R]] = []
         self.batch_rows_max = batch_rows_max
+        self.is_draining = False  # the next batch starts once every running one has ended
         self._latency = latency
         self.limit_duration(math.inf)
 
@@ -55,13 +59,13 @@ class Plan(Generic[R]):
         self._full_s = min(full_s, max(rows_s, latency.calibrated_row_s / 2))
 
     def find_batch(
-        self, row_count: int, finish_s: float, joining_s: float = 0.0
+        self, row_count: int, start_s: float, work_s: float, joining_s: float = 0.0
     ) -> tuple[Batch[R], float]:
-        """Return the last batch or else a new one, and `finish_s` delayed by the plan up to it.
+        """Return the last batch or else a new one, and when it would end with `work_s` more.
 
         `joining_s` is the further time that the rows would take in the last batch.
         """
-        latency, batch = self._latency, None
+        latency, batch, finish_s = self._latency, None, start_s + work_s
         for batch in self.batches:  # `predict_duration`, without a call for each request
             finish_s += latency.overhead_s + latency.row_s * batch.row_count
             if batch.decode_s:
@@ -118,7 +122,7 @@ class Plan(Generic[R]):
         for due_s, entry in items:
             pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
             work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
-            batch, finish_s = self.find_batch(entry.row_count, start_s + work_s, pass_s)
+            batch, finish_s = self.find_batch(entry.row_count, start_s, work_s, pass_s)
             if finish_s + (reserve_s if entry is items[-1][1] else 0.0) > due_s:
                 self.batches[:] = previous
                 return False
@@ -167,7 +171,7 @@ class Plan(Generic[R]):
             for entry in entries:
                 margin_s = fraction * entry.margin_factor * compute_margin(entry.deadline_s)
                 work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
-                batch, finish_s = self.find_batch(entry.row_count, start_s + work_s)
+                batch, finish_s = self.find_batch(entry.row_count, start_s, work_s)
                 if finish_s <= entry.deadline_s - margin_s:
                     self.add_entry(entry, batch, entry.deadline_s - margin_s)
                 else:

@@ -17,7 +17,7 @@ def create_engine(is_metered=False):
     device, shared_state = Mock(is_metered=is_metered), MagicMock()
     device.get_completion_time.return_value = float("inf")
     engine = InferenceEngine(device, shared_state, 0.15)
-    engine.responder, engine.next_loaded = Mock(), Mock(stable_cameras=())
+    engine.responder, engine.next_loaded = Mock(), Mock(stable_cameras=(), worker_count=1)
     engine.start_serving(ServingCore(ServingSettings(), 0.15, LatencyModel(0.001, 0.002)))
     return engine, device, shared_state
 

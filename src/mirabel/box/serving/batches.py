@@ -29,6 +29,7 @@ class LoadedModel(NamedTuple):
     adaptation: AdaptedModelReader
     stable: "LoadedModel | None" = None  # these two are as in `Announcement`
     stable_cameras: tuple[int, ...] = ()
+    worker_count: int = 1  # with several, `prepared` runs a batch on one thread
 
 
 class Inference(msgspec.Struct, gc=False):
@@ -56,7 +57,8 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
 def has_same_runtime(first: LoadedModel, second: LoadedModel) -> bool:
     """Return whether one latency model describes both."""
     old, new = first.prepared, second.prepared
-    return (old.runtime, old.precision) == (new.runtime, new.precision)
+    is_same = (old.runtime, old.precision) == (new.runtime, new.precision)
+    return is_same and first.worker_count == second.worker_count
 
 
 def decode_images(model: Model, requests: Sequence[Inference]) -> None:

@@ -114,6 +114,10 @@ class Device:
         completion, self._completion = self._completion, None
         return completion
 
+    def record_native_time(self, busy_s: float) -> None:
+        self._native_busy_s += busy_s
+        self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
+
     def _start_meter(self, row_count: int, now_s: float) -> float | None:
         meter = self._meter
         if meter is None:
@@ -148,7 +152,6 @@ class Device:
             decode_s = decode_cpu_s and min(decode_cpu_s, duration_s - metered_s)
             return Completion(result, duration_s, started_at_s + duration_s, decode_s)
         compute_s = time.monotonic() - started_at_s
-        self._native_busy_s += compute_s
-        self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
+        self.record_native_time(compute_s)
         duration_s = compute_s / (self._serving_share or 1.0)
         return Completion(result, duration_s, started_at_s + duration_s, decode_s)

@@ -17,6 +17,7 @@ from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
 from mirabel.box.serving.reservations import Reservation
+from mirabel.box.serving.workers import WorkerPool
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore
 from mirabel.scheduling.settings import DEFAULT_PRIORITY
@@ -51,6 +52,7 @@ class InferenceEngine:
         self.is_swap_blocked = False  # by unread replies, so no more of those are admitted
         self.pending_count = 0
         self._device = device
+        self._workers: WorkerPool | None = None  # runs the batches, if the model has several
         self._shared_state = shared_state
         self._offered, self._backlog = shared_state.offered, shared_state.backlog
         self._deadline_s = deadline_s
@@ -78,6 +80,8 @@ class InferenceEngine:
         """Return whether no admitted request depends on the current version."""
         if self._running is not None or self._finished:  # a probe is a batch with no request
             return False
+        if self._workers and self._workers.is_busy():
+            return False
         if self._needs_empty_queue():
             return not self.pending_count
         return not (self._pinned_count and self.is_changing_version())
@@ -88,9 +92,17 @@ class InferenceEngine:
                 self._device.can_replay = False  # until one of its batches has shown that
             previous, loaded = self.loaded, self.next_loaded
             self.loaded, self.next_loaded, self.is_swap_overdue = loaded, None, False
+            if loaded.worker_count == 1:
+                self._workers = None
+            elif self._workers is None:
+                descriptor = self._shared_state.announcement_descriptor
+                self._workers = WorkerPool(
+                    loaded.worker_count, self._device, descriptor, self._answer_batch
+                )
             self.core.stable_cameras = loaded.stable_cameras
             # Scales fit one camera's statistics. A whole model's variant hardly harms the others.
             self.core.reserves_second_pass = loaded.model.trains_scales
+            self.core.drain_workers(False)
             if previous and previous.prepared is loaded.prepared:
                 return  # only the stable model's cameras have changed
             task_count = loaded.model.task_count
@@ -211,6 +223,8 @@ class InferenceEngine:
             return math.inf, False
         if self._finished or core.expired:  # a job has advanced the replay
             return now_s, False
+        if self._workers and self._workers.has_ended_batch():
+            return now_s, False
         core.is_saturated = job_count > 1 or now_s - busy_since_s > self._saturated_s
         core.has_drift = bool(self._shared_state.has_drift[0])
         core.is_replaying = self._device.can_replay
@@ -226,7 +240,9 @@ class InferenceEngine:
                 self._finish_batch(core, now_s)
             if (reservation := self._reservation) and not reservation.started.is_set():
                 core.reserve_device(reservation.duration_s, now_s)
-            if until_s > -math.inf and self._running is None:
+            if self._workers:
+                self._run_workers(core, self._workers, may_start=until_s > -math.inf)
+            elif until_s > -math.inf and self._running is None:
                 self._run_device(core, now_s, until_s)
             if self._finished:
                 self._send_answers()
@@ -234,6 +250,22 @@ class InferenceEngine:
                 core.expired = []
                 self.responder.send_late(expired)
                 self._remove_requests(expired)
+
+    def _run_workers(
+        self, core: ServingCore[Inference], workers: WorkerPool, may_start: bool
+    ) -> None:
+        is_swapping = self.next_loaded is not None
+        if not (may_start and is_swapping):  # the caller tries to swap after the last batch ends
+            workers.finish_batches(core)
+        if may_start and self.loaded:
+            core.drain_workers(is_swapping)
+            workers.start_batches(core, self.loaded, self._reservation)
+        core.drain_workers(is_swapping)
+
+    def _answer_batch(self, requests: list[Inference], completion: Completion) -> None:
+        self.counters.batch_count += 1
+        self._finished.append((requests, completion))
+        self._send_answers()
 
     def _run_device(self, core: ServingCore[Inference], now_s: float, until_s: float) -> None:
         while (loaded := self.loaded) and (batch := core.start_batch(now_s, until_s)):

@@ -15,9 +15,17 @@ from mirabel.box.serving.priority import is_real_time
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.backoff import generate_backoffs
+from mirabel.common.cores import count_available_cores
 from mirabel.learning.exchange.variants import STABLE
-from mirabel.learning.model.backbone import Backbone, PreparableBackbone
-from mirabel.learning.model.model import Model, count_runtime_threads
+from mirabel.learning.model.backbone import (
+    Backbone,
+    CertifiableBackbone,
+    PreparableBackbone,
+    Weights,
+)
+from mirabel.learning.model.factories import create_probe_inputs
+from mirabel.learning.model.model import Model, PreparedModel, count_runtime_threads
+from mirabel.learning.model.speed import measure_row_times
 
 logger = logging.getLogger(__name__)
 
@@ -26,6 +34,7 @@ logger = logging.getLogger(__name__)
 # second niceness on a device that batches leave mostly idle.
 _BUSY_NICENESS, _IDLE_NICENESS = 10, 1
 _BUSY_UTILIZATION = 0.25
+_WORKER_COUNT_MAX = 16  # one event loop cannot feed more
 # The supervisor's probes wake the loop, so a retry needs no timer.
 _RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S = 2.0, 60.0
 
@@ -33,7 +42,10 @@ _RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S = 2.0, 60.0
 class ModelLoader:
     """Never yields an older version after a newer one, whatever is announced."""
 
-    def __init__(self, model: Model, shared_state: SharedState) -> None:
+    def __init__(self, model: Model, shared_state: SharedState, row_s_max: float = 0.0) -> None:
+        """A model gets one worker for each core if one core runs a row within `row_s_max`."""
+        self._row_s_max = row_s_max
+        self._worker_counts: dict[tuple[str, str], int] = {}  # by runtime and precision
         self._busy_worker = BackgroundWorker(shared_state.announcement_descriptor, _BUSY_NICENESS)
         self._idle_worker = BackgroundWorker(shared_state.announcement_descriptor, _IDLE_NICENESS)
         self._model = model
@@ -125,6 +137,27 @@ class ModelLoader:
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
         model, weights = self._reader.read_model(path)
-        prepared = model.prepare(weights)
+        prepared, worker_count = self._prepare_model(model, weights)
         adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
-        return LoadedModel(version, variant, model, prepared, adaptation)
+        return LoadedModel(version, variant, model, prepared, adaptation, worker_count=worker_count)
+
+    def _prepare_model(self, model: Model, weights: Weights) -> tuple[PreparedModel, int]:
+        """Return it with its number of workers. A single worker's batch uses every core."""
+        core_count = min(count_available_cores(), _WORKER_COUNT_MAX)
+        # A user's code may not be safe to run in several threads, and holds the GIL.
+        if (
+            core_count == 1
+            or not self._row_s_max
+            or not isinstance(model.backbone, CertifiableBackbone)
+        ):
+            return model.prepare(weights), 1
+        prepared = model.prepare(weights, 1)
+        if (key := (prepared.runtime, prepared.precision)) not in self._worker_counts:
+            is_parallel = prepared.runtime == "onnxruntime" and (
+                measure_row_times([prepared], create_probe_inputs(model.spec, 1))[0]
+                <= self._row_s_max
+            )
+            self._worker_counts[key] = core_count if is_parallel else 1
+        if self._worker_counts[key] == 1:
+            return model.prepare(weights), 1
+        return prepared, core_count

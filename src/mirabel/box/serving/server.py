@@ -74,6 +74,8 @@ _GIL_SWITCH_INTERVAL_S = 0.0002
 # A change of the CPU's speed during a calibration looks like overhead per batch, which would make
 # the box batch lazily until it restarts.
 _NATIVE_CALIBRATION_COUNT = 3
+# If one core needs more of the deadline for a row, all cores run each batch together.
+_WORKER_ROW_FRACTION_MAX = 0.25
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
@@ -160,7 +162,10 @@ class _Server:
         clock = ArrivalClock(hooks.get_wall_clock_offset_s)
         self._loop = loop = EventLoop(clock.synchronize)
         self._worker = BackgroundWorker(self._wake_descriptor)
-        self._loader = ModelLoader(model, shared_state)
+        has_own_cores = not (serving.target_latency_ms or serving.serving_share)
+        may_use_workers = has_own_cores and config.device.kind == "native"
+        row_s_max = may_use_workers * _WORKER_ROW_FRACTION_MAX * self._deadline_s
+        self._loader = ModelLoader(model, shared_state, row_s_max)
         self._loader.on_load_started = self._monitor_load
         self._device = Device(
             config.device,
@@ -282,7 +287,9 @@ class _Server:
             if self._engine.core is None:
                 raise OperationError(latency)
             logger.error("model_load_failed", extra={"version": loaded.version, "error": latency})
-        elif self._engine.core:
+            return
+        latency.worker_count = loaded.worker_count
+        if self._engine.core:
             self._schedule_swap(loaded, latency)
         else:
             measure_wait = functools.partial(next, generate_queue_waits())

@@ -1,5 +1,6 @@
 """Serve a module so that no pass reads what an earlier one wrote to its buffers or attributes."""
 
+import threading
 from collections import deque
 from collections.abc import Callable
 from typing import Any
@@ -29,12 +30,17 @@ class GuardedModule:
     ) -> None:
         self._module, self._run_module, self._run_new_module = module, run_module, run_new_module
         self._has_state = has_state
+        self._lock = threading.Lock()  # a pass may keep its own values in attributes
         run_module(module, probes[:1])  # fills its caches
         self._snapshot = _take_snapshot(module)
         run_module(module, probes[1:2])
         self._exempt_keys = self._find_changes()
 
     def compute_features(self, inputs: Array) -> FloatArray:
+        with self._lock:
+            return self._compute_features(inputs)
+
+    def _compute_features(self, inputs: Array) -> FloatArray:
         if not self._has_state:
             try:
                 features = self._run_module(self._module, inputs)

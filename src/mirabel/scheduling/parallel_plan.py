@@ -1,0 +1,50 @@
+"""The plan of a device with several workers. Each batch goes to the one that is free first."""
+
+import heapq
+import math
+
+from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.plan import Batch, Plan, R
+
+
+class ParallelPlan(Plan[R]):
+    def __init__(self, latency: LatencyModel, batch_rows_max: int, running: list[Batch[R]]) -> None:
+        """The caller keeps `running` current."""
+        super().__init__(latency, batch_rows_max)
+        self._running = running
+
+    def find_batch(
+        self, row_count: int, start_s: float, work_s: float, joining_s: float = 0.0
+    ) -> tuple[Batch[R], float]:
+        free_times_s, finish_s = self._list_free_times(start_s), start_s
+        for batch in self.batches:
+            finish_s = self._assign_batch(batch, free_times_s)
+        if (
+            self.batches
+            and free_times_s[0] > start_s  # an idle worker takes it at once
+            and finish_s + work_s + joining_s <= self.batches[-1].due_s
+            and self.compute_room(self.batches[-1], row_count) > 0.0
+        ):
+            return self.batches[-1], finish_s + work_s + joining_s
+        return Batch([]), free_times_s[0] + self._latency.overhead_s + work_s
+
+    def compute_slack(self, start_s: float) -> float:
+        free_times_s = self._list_free_times(start_s)
+        slacks_s = [batch.due_s - self._assign_batch(batch, free_times_s) for batch in self.batches]
+        return min(slacks_s, default=math.inf)
+
+    def _list_free_times(self, start_s: float) -> list[float]:
+        """Return a heap of the times from `start_s` on at which the workers can start a batch."""
+        running, worker_count = self._running, self._latency.worker_count
+        ends_s = sorted([batch.end_s if batch.end_s > start_s else start_s for batch in running])
+        if running and (self.is_draining or running[0].is_reservation):
+            return [ends_s[-1]] * worker_count
+        return [start_s] * (worker_count - len(running)) + ends_s
+
+    def _assign_batch(self, batch: Batch[R], free_times_s: list[float]) -> float:
+        """Return when `batch` ends."""
+        duration_s = self._latency.predict_duration(batch.row_count, batch.decode_s)
+        if batch.is_reservation:
+            free_times_s[:] = [max(free_times_s) + duration_s] * len(free_times_s)
+            return free_times_s[0]
+        return heapq.heapreplace(free_times_s, free_times_s[0] + duration_s) + duration_s

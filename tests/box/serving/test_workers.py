@@ -1,0 +1,80 @@
+"""A real server whose batches run on several threads."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from torch import nn
+
+from mirabel.box.serving import workers
+from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
+from tests.support.waiting import wait_until
+
+WORKER_COUNT = 3
+TORCH_SPEC = ModelSpec(SPEC.tasks, f"{__name__}:create_backbone")
+SLOW_IMAGES = create_images(1, seed=99)
+
+
+def create_backbone(spec):
+    return TorchBackbone(lambda: nn.Sequential(nn.Flatten(), nn.Linear(784, 8)), spec)
+
+
+@pytest.fixture
+def server(tmp_path, monkeypatch):
+    """A batch with `SLOW_IMAGES` ends only once the file `release` exists."""
+    compute_batch = workers.compute_batch
+
+    def compute_held_batch(loaded, requests):
+        if any(request.inputs == SLOW_IMAGES.tobytes() for request in requests):
+            (tmp_path / "held").touch()
+            wait_until((tmp_path / "release").exists)
+        return compute_batch(loaded, requests)
+
+    monkeypatch.setattr(workers, "compute_batch", compute_held_batch)
+    monkeypatch.setattr("mirabel.box.serving.models.count_available_cores", lambda: WORKER_COUNT)
+    with run_server_process(tmp_path, spec=TORCH_SPEC) as process:
+        yield process
+
+
+def test_slow_batch_delays_a_swap_and_no_other_batch(server):
+    client = server.connect()
+    client.socket.sendall(encode_inference(SLOW_IMAGES))
+    wait_until((server.directory / "held").exists)
+    assert server.send_request(encode_inference(create_images(1))).status == 200
+    server.announce_model(2)
+    time.sleep(0.5)
+    assert server.shared_state.get_serving_version() == 1
+    (server.directory / "release").touch()
+    assert client.read_reply().document["model_version"] == "1"
+    wait_until(lambda: server.shared_state.get_serving_version() == 2)
+
+
+def test_concurrent_answers_are_right_and_their_versions_never_go_back(server):
+    is_done, newest_versions = threading.Event(), [1]
+
+    def collect_answers(seed):
+        client, images, answers = server.connect(), create_images(1, seed), {}
+        while not is_done.is_set():
+            version_min = max(newest_versions[-8:])
+            document = client.send_request(encode_inference(images)).document
+            newest_versions.append(version := int(document["model_version"]))
+            assert version >= version_min
+            answers.setdefault(version, []).append(document["outputs"][1]["data"])
+        return images, answers
+
+    with ThreadPoolExecutor(8) as executor:
+        futures = [executor.submit(collect_answers, seed) for seed in range(8)]
+        try:
+            for version in range(2, 7):
+                server.serve_model(version)
+            wait_until(lambda: 6 in newest_versions)
+        finally:
+            is_done.set()
+    for images, answers in (future.result() for future in futures):
+        for version, rows in answers.items():
+            expected = server.predict_probabilities(version, images).repeat(len(rows), axis=0)
+            np.testing.assert_allclose(rows, expected, atol=1e-5)
