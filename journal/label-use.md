@@ -83,3 +83,23 @@ The late trainer looked like starvation alone, until a profile of the first step
 
 This replaces seven fixes of 0.4.0 that assigned labels to rounds around stops, freezes and restarts. Two earlier fixes remain: labels too few for a step get one in the next round, and the agent keeps the whole weight of a box
 whose trainer serving has starved.
+
+## Labels of other conditions
+
+One position was not enough. A drift's onset dropped the earlier frames but counted their labels in the drift's update. The label filter
+dropped frames of other conditions, and the next update passed their positions. The selector knew one ended drift, and only in memory.
+On real boxes, a day label, a night label and a late label of glare never gave their three updates.
+
+Now the used labels are a position and its exceptions (`UsedLabels`), which the stored update holds for both outcomes.
+
+- The trainer defers what its focus rejects, and reads it from the log again when the focus changes. A new drift takes no earlier label.
+- The log is the queue of ended drifts. The agent groups its unused labels at a start, after its own drift, and in each round while some remain.
+  That replaces a count of the variant's steps, which only guessed when the labels were used up.
+- Ended drifts take turns by a random direction that the round's number seeds. Sorting them by distance failed: two equally distant
+  drifts had another order on each box, so three boxes with one label each would never have met.
+
+| Option | Why not |
+| --- | --- |
+| A position for each condition | A label's condition changes as variants appear, so it could count twice |
+| Keep deferred frames in memory | A second buffer as large as the store, with a smaller bound than the log's |
+| Send the stable model's update first at an onset | A box uploads once a round, so recovery would start a round later |

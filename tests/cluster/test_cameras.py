@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import time
+from collections import Counter
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -15,7 +16,7 @@ from tests.support.commands import invoke_command, run_json_command
 from tests.support.serving import Client, encode_inference, encode_request
 from tests.support.waiting import wait_until
 
-DAY, NIGHT = 140, 50
+DAY, NIGHT, GLARE = 140, 50, 225
 GENERATOR = np.random.default_rng(0)
 
 
@@ -109,3 +110,44 @@ def test_one_late_label_on_each_of_three_boxes_makes_a_variant_for_the_fourth(cl
     assert f"cameras are frozen: {boxes[0].id}/frozen" in invoke_command(
         "status", "--data-dir", tmp_path
     )
+
+
+@pytest.mark.cluster
+def test_labels_before_an_onset_and_of_two_ended_drifts_each_count_once(cluster):
+    boxes, operator, answers = cluster.read_nodes().boxes[:3], cluster.create_operator_client(), {}
+
+    def has_state(brightness, expected):
+        answers[brightness] = [send_frame(box, "front", draw_images(brightness)) for box in boxes]
+        states = [item.state for box in operator.list_boxes() for item in box.cameras]
+        return states == [expected] * 3 and all(answers[brightness])
+
+    def post_labels(brightness):
+        for box, answer in zip(boxes, answers[brightness], strict=True):
+            label = {"token": answer["label_token"], "task": "crowding", "label": answer["label"]}
+            label["label"] = (label["label"] + (brightness != DAY)) % 3
+            assert send_request(box, encode_request("/v1/labels", {"labels": [label]}))["accepted"]
+
+    def count_updates():
+        with contextlib.suppress(ConnectionError):
+            has_state(DAY, "ok")
+        updates = (item for manifest in operator.list_manifests() for item in manifest.updates)
+        return Counter((item.box_id, item.variant) for item in updates)
+
+    wait_until(lambda: has_state(DAY, "ok"))
+    operator.freeze_fleet()
+    post_labels(DAY)
+    wait_until(lambda: has_state(GLARE, "drifted"))
+    wait_until(lambda: has_state(DAY, "ok"))
+    wait_until(lambda: has_state(NIGHT, "drifted"))
+    post_labels(NIGHT)
+    wait_until(lambda: has_state(DAY, "ok"))
+    post_labels(GLARE)
+    kill_node(cluster, boxes[0].id)
+    wait_until(lambda: not cluster.read_nodes().get_node(boxes[0].id).pids)
+    cluster.restart_node(boxes[0].id)
+    operator.resume_fleet()
+    expected = Counter((box.id, variant) for box in boxes for variant in range(3))
+    wait_until(lambda: count_updates() >= expected, 60)
+    round_count = len(operator.list_manifests())
+    wait_until(lambda: count_updates() and len(operator.list_manifests()) >= round_count + 2)
+    assert count_updates() == expected

@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.camera_monitor import CameraMonitor
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
+from mirabel.learning.variants.late_labels import LabelRows
 from mirabel.learning.variants.signatures import describe_frames, encode_signature
 from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
 
@@ -34,9 +36,19 @@ def create_examples(box, brightness, count):
     return Examples(frames, zeros, zeros, zeros == 0, zeros + 5, zeros)
 
 
+def review_labels(box, round_number, *brightnesses, count=1):
+    """The log has `count` unused labels for each of `brightnesses`."""
+    assert box.selector.needs_unused_labels(round_number, UsedLabels(), box.now_s)
+    frames = [draw_frames(box.generator, item, count) for item in brightnesses]
+    statistics = describe_frames(np.concatenate(frames)).statistics if frames else np.zeros((0, 0))
+    rows = LabelRows(statistics, np.zeros(len(statistics), np.int64))
+    box.selector.observe_unused_labels(rows, round_number, box.now_s)
+    return box.run(1, [])
+
+
 def list_trained_conditions(box):
     select_rows = box.selector.get_focus().label_filter.select_rows
-    rows = {item: select_rows(create_examples(box, item, 20)) for item in (DAY, NIGHT)}
+    rows = {item: select_rows(create_examples(box, item, 20)) for item in (DAY, NIGHT, FOG)}
     assert all(item.all() or not item.any() for item in rows.values())
     return [brightness for brightness, item in rows.items() if item.all()]
 
@@ -121,7 +133,7 @@ def test_camera_that_alternates_between_two_conditions_is_left_to_its_labels():
             None,
             False,
         )
-    assert list_trained_conditions(box) == [DAY, NIGHT]
+    assert list_trained_conditions(box) == [DAY, NIGHT, FOG]
     assert box.run(10, [], NIGHT) == 1
 
 
@@ -221,10 +233,32 @@ def test_one_late_label_trains_its_variant_while_the_cameras_keep_the_stable_mod
     assert {0, 1, ALL_TASKS_CAMERA} <= {*box.selector.stable_cameras}
     assert list_trained_conditions(box) == [NIGHT]
     assert box.run(600, []) == 2
-    for digest in "abc":
-        box.start_version(2, variants=(offers[0], replace(offers[1], digest=digest)))
-        box.run(1, [])
+    assert review_labels(box, 2) == 0
     assert not box.selector.has_drift
+
+
+@pytest.mark.parametrize("count", [1, 40])
+def test_unused_labels_of_two_drifts_and_of_none_take_turns(count):
+    box, turns = create_unlabelled_box(create_offer(1, brightness=NIGHT)), {}
+    box.run(10, [])
+    for round_number in range(12):
+        variant = review_labels(box, round_number, DAY, NIGHT, FOG, count=count)
+        (brightness,) = list_trained_conditions(box)
+        turns[brightness] = (variant, box.selector.get_focus().is_alarmed)
+    assert turns == {DAY: (0, False), NIGHT: (1, False), FOG: (0, True)}
+
+
+def test_late_labels_wait_while_the_box_has_a_drift_of_its_own():
+    box = create_unlabelled_box()
+    box.run(10, [])
+    add_labels(box, FOG, 20)
+    box.run(3, [], NIGHT)
+    assert (list_trained_conditions(box), box.selector.get_focus().is_late) == ([NIGHT], False)
+    assert not box.selector.needs_unused_labels(1, UsedLabels(), box.now_s)
+    box.run(3, [])
+    assert box.selector.get_focus().earlier_variants == ()
+    review_labels(box, 1, FOG, count=20)
+    assert list_trained_conditions(box) == [FOG]
 
 
 def test_few_late_labels_among_many_only_stay_out_of_the_stable_model():
@@ -234,7 +268,7 @@ def test_few_late_labels_among_many_only_stay_out_of_the_stable_model():
         box.add_label(0, False, 5)
     add_labels(box, NIGHT, 3)
     assert not box.selector.has_drift
-    assert list_trained_conditions(box) == [DAY]
+    assert NIGHT not in list_trained_conditions(box)
 
 
 @pytest.mark.parametrize("fault", [None, "frozen", "blank", "corrupt", "absent"])

@@ -11,6 +11,7 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training.learner import LocalLearner
 from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.store import ExampleStore
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.learning import create_data, load_small_model, serve_examples
@@ -85,7 +86,7 @@ def test_without_training_no_update_is_built(policy_name, example_count, now_s):
 def test_old_labels_are_trained_on_again_unless_they_are_used_up(used_position, step_count):
     learner = create_learner(example_count=102)
     assert len(run_steps(learner)) == 20
-    learner.start_round(WEIGHTS, 2, used_position)
+    learner.start_round(WEIGHTS, 2, UsedLabels(used_position))
     assert len(run_steps(learner, now_s=5000.0)) == step_count
 
 

@@ -21,6 +21,7 @@ from mirabel.learning.training.optimizer import create_optimizer
 from mirabel.learning.training.rebalancing import compute_frame_weights
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.scales import (
@@ -111,7 +112,7 @@ def test_an_alarm_restarts_the_round_so_that_one_step_gives_the_new_statistics()
     learner.discard_examples(0, 5.0)  # repeated with every job
     committed = commit_updates(model, weights, [learner.build_update()])
     assert measure_errors(model, committed, dark_frames)[0] < 0.2
-    assert decode_update(model, learner.build_update())[0].example_counts == (340, 340, 340)
+    assert decode_update(model, learner.build_update())[0].example_counts == (40, 40, 40)
 
 
 def test_a_step_spends_the_credit_of_every_label_in_its_batch():
@@ -134,7 +135,7 @@ def test_a_batch_replays_frames_that_are_older_than_the_window():
     policy = get_policy("dpp", {"training.parameters": "scales", "training.replay_fraction": 0.25})
     model, weights = anchor_version_1()
     learner = create_learner(model, weights, create_frames(100, 2, is_dark=True), policy)
-    learner.start_round(weights, 2, used_position=100 * model.task_count)
+    learner.start_round(weights, 2, UsedLabels(100 * model.task_count))
     learner.add_examples(list_examples(create_frames(100, 3)), 600.0)
     is_dark = learner.plan_step(600.0).batch.inputs[..., 0].max(axis=(1, 2)) < 60
     assert 1 <= is_dark.sum() <= 4

@@ -4,6 +4,7 @@ import pytest
 from mirabel.learning.exchange.updates import decode_update
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training import adaptation
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -16,7 +17,7 @@ WEIGHTS = MODEL.initialize_weights(0)
 
 def create_learner(overrides, is_new=True):
     learner = VariantLearner(MODEL, get_policy("dpp", overrides), ComputeCosts(), 0)
-    learner.start_round(WEIGHTS, 1, 0, used_position=0 if is_new else 20)
+    learner.start_round(WEIGHTS, 1, 0, UsedLabels(0 if is_new else 20))
     examples = serve_examples(MODEL, WEIGHTS, create_data(20, 0), 0)
     learner.add_examples(examples, 1.0, np.arange(1, 21))
     return learner

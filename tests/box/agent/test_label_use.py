@@ -1,5 +1,6 @@
 """A label is used up only by a counted update. The agent and the trainer are the product's."""
 
+import asyncio
 import contextlib
 import math
 import time
@@ -12,6 +13,7 @@ from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.trainer import Trainer
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.meter import IdleAccount
@@ -28,6 +30,7 @@ class TrainingBox:
 
     def __init__(self, box, fleet):
         self.box, self.fleet = box, fleet
+        self.focus = None  # replaces the selector's
 
     async def boot(self):
         await self.box.stop()
@@ -79,6 +82,7 @@ class TrainingBox:
         return inspect_update(self.fleet.model, self.fleet.uploads[-1][1])
 
     def _run_trainer(self, job):
+        job = replace(job, focus=self.focus) if job and self.focus else job
         self.trainer.accept_job(job, now_s := time.monotonic())
         while self.trainer.run_next_step(now_s) <= now_s:
             pass
@@ -133,6 +137,25 @@ async def test_only_the_verdict_on_an_upload_uses_up_its_labels(
     elif restart:
         await (training_box.boot() if restart == "box" else box.restart_agent())
     await assert_counted_once(training_box, example_count)
+
+
+@pytest.mark.parametrize("restart", [None, "trainer", "agent", "box"])
+async def test_labels_from_before_an_onset_count_once_the_drift_has_ended(
+    training_box, box, restart
+):
+    await training_box.train()
+    await asyncio.sleep(0.05)
+    onsets_s = (time.monotonic(), -math.inf, -math.inf)
+    training_box.focus = TrainingFocus((20, 0, 0), onsets_s)
+    for _ in range(2):
+        training_box.add_labels(0, 10)
+        assert (await training_box.upload_next_round()).record.example_counts == (10, 0, 0)
+        if restart == "trainer":
+            training_box.restart_trainer()
+        elif restart:
+            await (training_box.boot() if restart == "box" else box.restart_agent())
+    training_box.focus = None
+    await assert_counted_once(training_box)
 
 
 @pytest.mark.parametrize("result", ["early_round", "refused", "unfinished", "trainer_late"])

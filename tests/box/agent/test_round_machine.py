@@ -16,6 +16,7 @@ from mirabel.box.agent.round_machine import (
 )
 from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.selection import TrainingFocus, VariantSelector
 from mirabel.scheduling.demand import TaskGuidance
@@ -152,10 +153,10 @@ def test_slow_upload_leaves_training_time_in_a_short_round(machine):
 
 def test_update_of_a_round_that_a_restore_undid_uses_up_no_label(machine):
     machine.accept_checkpoint(create_checkpoint(), 108.0)
-    machine.finish_store(UPLOAD, end_position=7)
+    machine.finish_store(UPLOAD, UsedLabels(7))
     machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
     assert machine.accept_directive(create_directive(120.0, 3, version=1000), 500.0) == []
-    assert machine.used_position == 0
+    assert machine.used_labels.position == 0
 
 
 def test_no_update_replaces_one_that_has_no_verdict(machine):
@@ -266,12 +267,12 @@ def test_box_awaits_a_directive_throughout_a_long_outage(machine, outcome):
 
 def test_accepted_update_that_the_commit_omits_is_late_and_keeps_its_labels(machine):
     start_upload(machine)
-    machine.finish_store(UPLOAD, end_position=7)
+    machine.finish_store(UPLOAD, UsedLabels(7))
     machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 1.0)
     assert machine.accept_status(UPLOAD, UploadStatus("absent")) == [
         UploadResult(UPLOAD.round, "late")
     ]
-    assert machine.used_position == 0
+    assert machine.used_labels.position == 0
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -123,7 +123,7 @@ def test_snapshot_is_invalid_after_an_alarm_a_switch_or_a_round(trainer, channel
 def start_next_round(job, checkpoint):
     """Return the job after a round that counted `checkpoint`."""
     key = RoundKey(job.key.round + 1, 1)
-    return msgspec.structs.replace(job, key=key, used_position=checkpoint.header.end_position)
+    return msgspec.structs.replace(job, key=key, used_labels=checkpoint.header.next_used_labels)
 
 
 def append_labels(data_dir, count=30):

@@ -16,6 +16,7 @@ from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.drift_recorder import DriftRecorder
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
+from mirabel.box.agent.label_review import LabelReviewer
 from mirabel.box.agent.reporter import Reporter
 from mirabel.box.agent.swap_recorder import SwapRecorder
 from mirabel.box.agent.traffic import TrafficMeter
@@ -68,6 +69,7 @@ class Agent:
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
+        self._reviewer = LabelReviewer(context, self._selector, self._flush_state)
         self._flush_time_s = 0.0
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
@@ -78,6 +80,7 @@ class Agent:
         loop.add_reader(self._channel.agent_socket, self._receive_messages)
         self._tasks.create_task(self._installer.run())
         self._tasks.create_task(self._reporter.run())
+        self._tasks.create_task(self._reviewer.run())
         self._tasks.create_task(self._swaps.sync_periodically(self._context.disk))
         period_s = self._context.config.fleet.round_period_s
         interval_s = get_tick_interval_s(period_s)
@@ -117,7 +120,8 @@ class Agent:
         while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
             self._selector.observe_labels(examples, now_s)
         self._review_choice(now_s)
-        self._channel.send_job(self._machine.get_job())
+        self._channel.send_job(job := self._machine.get_job())
+        self._reviewer.review_labels(job, now_s)
         self._count_traffic()
 
     def _review_choice(self, now_s: float) -> None:

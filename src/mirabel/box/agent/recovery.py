@@ -8,11 +8,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirabel.box.config import BoxConfig
-from mirabel.box.storage.label_log import LabelLogReader, LogPosition
+from mirabel.box.storage.label_log import LogPosition
 from mirabel.box.storage.models import get_model_path
-from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.core import encode_snapshot, resize_guidance
-from mirabel.box.training.label_positions import read_labels, unpack_position
+from mirabel.box.training.label_positions import read_labels_again
 from mirabel.box.training.messages import Checkpoint, Snapshot, SnapshotHeader, TrainingJob
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.learning.exchange.updates import TrainingRecord
@@ -48,7 +47,8 @@ def recover_update(
     if keeps_weight and (labels := _read_unused_labels(config, model, job, log_end)):
         example_counts, wrong_counts = labels.count_by_task(len(labels))
         record = replace(header.record, example_counts=example_counts, wrong_counts=wrong_counts)
-        header = replace(header, record=record, end_position=labels.get_last_position(len(labels)))
+        used_labels = labels.compute_used_labels(len(labels))
+        header = replace(header, record=record, next_used_labels=used_labels)
     if not (any(header.record.example_counts) or header.record.unlabelled_count):
         return None
     return encode_snapshot(model, policy, weights, Snapshot(header, parameters))
@@ -64,17 +64,25 @@ def _create_empty_snapshot(model: Model, job: TrainingJob) -> Snapshot:
         base_version=job.base.version,
         label_fractions=guidance.label_fractions[: model.task_count],
     )
-    header = SnapshotHeader(job.key, job.base, False, job.used_position, job.used_position, record)
+    header = SnapshotHeader(job.key, job.base, False, job.used_labels, job.used_labels, record)
     return Snapshot(header, np.zeros(0, np.float32))
 
 
 def _read_unused_labels(
     config: BoxConfig, model: Model, job: TrainingJob, log_end: LogPosition
 ) -> UnusedLabels:
-    labels = UnusedLabels(model.task_count, job.used_position)
-    reader = LabelLogReader(config.data_dir, unpack_position(job.used_position).segment_number)
-    history = read_task_history(config.data_dir)
-    for record, positions in read_labels(reader, log_end, history, job.base.version):
-        rows = model.can_train(record.examples.labels, record.examples.task_indices)
-        labels.add_labels(record.examples.select_rows(rows), positions[rows])
+    """The labels of other conditions are deferred, as in the trainer."""
+    labels, focus = UnusedLabels(model.task_count), job.focus
+    labels.use_labels(job.used_labels)
+    start = job.used_labels.get_first_unused_position()
+    for examples, positions in read_labels_again(config.data_dir, log_end, job.base.version, start):
+        is_unused = job.used_labels.find_unused(positions)
+        is_unused &= model.can_train(examples.labels, examples.task_indices)
+        examples, positions = examples.select_rows(is_unused), positions[is_unused]
+        # No step may have trained on the labels that waited, so they keep waiting.
+        is_counted = (positions > job.used_labels.position) & (examples.variants == STABLE)
+        is_counted &= focus.label_filter.select_rows(examples)
+        for rows, is_deferred in ((is_counted, False), (~is_counted, True)):
+            if rows.any():
+                labels.add_labels(examples.select_rows(rows), positions[rows], 0.0, is_deferred)
     return labels

@@ -13,7 +13,7 @@ is sent, so every retry, on any replica and after any restart, carries the same 
 is the only durable one: an accepted update is sent again if a directive shows that it was lost.
 
 A label is used up only by a counted update. `_record_counted` is that event, and nothing else moves
-`used_position`. The next round's training waits for the verdict on the stored update, so no label
+`used_labels`. The next round's training waits for the verdict on the stored update, so no label
 is in two counted updates.
 """
 
@@ -24,6 +24,7 @@ from typing import NamedTuple
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
 from mirabel.common.files import Bytes
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import (
     EARLY_ROUND_FRACTION,
@@ -40,6 +41,7 @@ from mirabel.wire.client import Upload
 REPLY_TIMEOUT_S = 2.0
 # If a directive makes the upload due at once, the trainer still gets this long for its checkpoint.
 CHECKPOINT_TIMEOUT_S = 0.3
+_NO_LABELS = UsedLabels()
 
 
 class RecoverUpdate(NamedTuple):
@@ -53,7 +55,7 @@ class StoreUpdate(NamedTuple):
 
     key: RoundKey
     payload: Bytes
-    end_position: int = 0  # it counts the labels after `used_position`, up to this one
+    next_used_labels: UsedLabels = _NO_LABELS  # once it has counted
 
 
 class SendUpload(NamedTuple):
@@ -127,8 +129,8 @@ class RoundMachine:
         stored: Upload | None,
         was_refused: bool = False,
         *,
-        used_position: int = 0,
-        stored_end_position: int = 0,
+        used_labels: UsedLabels = _NO_LABELS,
+        stored_used_labels: UsedLabels = _NO_LABELS,
         update_bytes: int = 0,
     ) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent.
@@ -138,9 +140,9 @@ class RoundMachine:
         self._round_period_s = round_period_s
         self._models = models
         self._planner = UploadPlanner(round_period_s)
-        self.used_position = used_position
+        self.used_labels = used_labels
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
-        self._pending_end_position = stored_end_position
+        self._pending_used_labels = stored_used_labels
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
         self._was_accepted = False
         self._directive: Directive | None = None
@@ -177,7 +179,9 @@ class RoundMachine:
     def get_announced_round(self, log_end_position: int) -> int:
         """Return the round that the box expects to send an update for, or 0."""
         if self._phase is _Phase.TRAINING:
-            will_upload = log_end_position > self.used_position and not self._models.is_on_canary
+            will_upload = (
+                log_end_position > self.used_labels.position and not self._models.is_on_canary
+            )
             # A result, such as `trainer_late`, means that the upload was due and had no update.
             is_late = self.last_result.round == self.key.round
             is_late |= self._heard_time_s > self._end_time_s
@@ -222,10 +226,10 @@ class RoundMachine:
             self._keep_checkpoint(checkpoint, now_s, completed=False)
         return self.handle_timer(now_s)
 
-    def finish_store(self, upload: Upload, end_position: int = 0) -> list[Effect]:
+    def finish_store(self, upload: Upload, used_labels: UsedLabels = _NO_LABELS) -> list[Effect]:
         if _get_key(upload) != self.key:
             return []
-        self._pending_upload, self._pending_end_position = upload, end_position
+        self._pending_upload, self._pending_used_labels = upload, used_labels
         return self._start_sending(upload)
 
     def fail_store(self, key: RoundKey, code: str) -> list[Effect]:
@@ -296,11 +300,12 @@ class RoundMachine:
             files,
             directive.guidance,
             self._get_stop_time_s(),
-            self.used_position,
+            self.used_labels,
         )
 
     def _record_counted(self) -> None:
-        self.used_position = max(self.used_position, self._pending_end_position)
+        if self._pending_used_labels.position >= self.used_labels.position:
+            self.used_labels = self._pending_used_labels
 
     def _is_awaiting_verdict(self) -> bool:
         return self._pending_upload is not None and _get_key(self._pending_upload) != self.key
@@ -364,7 +369,7 @@ class RoundMachine:
         if is_early and not self._models.selector.has_drift:
             return self._record_result(self.key.round, "early_round")
         self._phase = _Phase.STORING
-        return [StoreUpdate(self.key, payload, header.end_position)]
+        return [StoreUpdate(self.key, payload, header.next_used_labels)]
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
         self._phase, self.wake_time_s = _Phase.SENDING, self._get_upload_deadline_s()

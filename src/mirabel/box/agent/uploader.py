@@ -34,6 +34,7 @@ from mirabel.common.files import Bytes, compute_digest
 from mirabel.learning.exchange.updates import estimate_update_bytes
 from mirabel.learning.model.model import InvalidModelError
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Directive
 from mirabel.wire.client import RefusedError, UnavailableError, Upload
@@ -74,8 +75,8 @@ class Uploader:
             models,
             stored,
             was_refused,
-            used_position=pack_position(labels.start),
-            stored_end_position=pack_position(labels.end),
+            used_labels=UsedLabels(pack_position(labels.start), labels.exceptions[0]),
+            stored_used_labels=UsedLabels(pack_position(labels.end), labels.exceptions[1]),
             update_bytes=int(
                 estimate_update_bytes(model, codec.get_update_bits(model.trains_scales))
             ),
@@ -96,8 +97,8 @@ class Uploader:
             match effect:
                 case RecoverUpdate(job):
                     self._tasks.create_task(self._recover_update(job))
-                case StoreUpdate(key, payload, end_position):
-                    self._tasks.create_task(self._store_update(key, payload, end_position))
+                case StoreUpdate(key, payload, used_labels):
+                    self._tasks.create_task(self._store_update(key, payload, used_labels))
                 case SendUpload():
                     self._send_task = self._tasks.create_task(self._send_upload(*effect))
                 case CancelUpload(upload):
@@ -147,9 +148,10 @@ class Uploader:
         self.perform_effects(self.machine.finish_recovery(job.key, checkpoint, time.monotonic()))
         self._on_job_change()
 
-    async def _store_update(self, key: RoundKey, payload: Bytes, end_position: int) -> None:
+    async def _store_update(self, key: RoundKey, payload: Bytes, used_labels: UsedLabels) -> None:
         context = self._context
-        labels = LabelRange(*map(unpack_position, (self.machine.used_position, end_position)))
+        (start, earlier), (end, later) = self.machine.used_labels, used_labels
+        labels = LabelRange(unpack_position(start), unpack_position(end), (earlier, later))
 
         def write_upload() -> Upload:
             digest = compute_digest(payload)
@@ -166,7 +168,7 @@ class Uploader:
             logger.error("update_write_failed", extra={"error": str(error)})
             self.perform_effects(self.machine.fail_store(key, "disk_error"))
         else:
-            self.perform_effects(self.machine.finish_store(upload, end_position))
+            self.perform_effects(self.machine.finish_store(upload, used_labels))
 
     async def _send_upload(self, upload: Upload, expected_s: float, is_repeat: bool) -> None:
         try:

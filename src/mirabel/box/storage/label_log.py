@@ -67,6 +67,14 @@ def _list_segments(directory: Path) -> list[Path]:
     return sorted(path for path in paths if _SEGMENT_PATTERN.fullmatch(path.name))
 
 
+def find_log_start(data_dir: Path) -> LogPosition:
+    """Return the start of the oldest segment that has not been evicted."""
+    with contextlib.suppress(OSError):
+        if segments := _list_segments(_get_directory(data_dir)):
+            return LogPosition(int(segments[0].name), 0)
+    return LogPosition(0, 0)
+
+
 def find_log_end(data_dir: Path) -> LogPosition:
     """Return the position at which the next writer starts."""
     with contextlib.suppress(OSError):

@@ -15,10 +15,14 @@ logger = logging.getLogger(__name__)
 
 
 class LabelRange(NamedTuple):
-    """An update counts the labels after `start`, up to `end`. Earlier ones are used up."""
+    """An update counts the labels after `start`, up to `end`. Earlier ones are used up.
+
+    Each end has its `UsedLabels.exceptions`.
+    """
 
     start: LogPosition
     end: LogPosition
+    exceptions: tuple[bytes, bytes] = (b"", b"")
 
 
 class _Record(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,6 +34,7 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     header_checksum: str | None = None  # absent before 0.4.0
     label_log_end: LogPosition | None = None  # absent before 0.4.0
     label_log_start: LogPosition | None = None  # absent before 0.5.0
+    label_exceptions: tuple[bytes, bytes] = (b"", b"")  # absent before 0.5.0
     payload: memoryview
 
 
@@ -64,7 +69,7 @@ class Outbox:
                     write_atomically(self._position_path, msgspec.json.encode(position))
             labels = LabelRange(position, position)
         # Positions start again if the log is deleted between two boots.
-        return LabelRange(min(labels.start, log_end), min(labels.end, log_end))
+        return labels._replace(start=min(labels.start, log_end), end=min(labels.end, log_end))
 
     def write_upload(self, upload: Upload, labels: LabelRange | None = None) -> None:
         record = _Record(
@@ -76,6 +81,7 @@ class Outbox:
             header_checksum=_compute_header_checksum(upload),
             label_log_end=labels.end if labels else None,
             label_log_start=labels.start if labels else None,
+            label_exceptions=labels.exceptions if labels else (b"", b""),
             payload=memoryview(upload.payload),
         )
         remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
@@ -112,7 +118,7 @@ class Outbox:
             logger.error("update_file_corrupt", extra={"path": path, "error": str(error)})
             return None
         if end := record.label_log_end:
-            self._labels = LabelRange(record.label_log_start or end, end)
+            self._labels = LabelRange(record.label_log_start or end, end, record.label_exceptions)
         return Upload(
             record.round, record.box_id, record.base_version, record.digest, record.payload
         )

@@ -32,7 +32,7 @@ from mirabel.box.training.messages import (
 )
 from mirabel.learning.variants.trials import TrialResult
 
-_MESSAGE_BYTES_MAX = 1 << 14
+_MESSAGE_BYTES_MAX = 1 << 16
 # A snapshot file's sequence number, which is 0 during a write, and the sizes of its two parts.
 _SNAPSHOT_PREFIX = struct.Struct("qqq")
 _SNAPSHOT_READ_COUNT_MAX = 10

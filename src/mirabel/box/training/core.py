@@ -24,8 +24,9 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.training.learner import Step, encode_delta
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.trials import Trial
-from mirabel.learning.variants.variant_learner import AnyStep, TrialStep, VariantLearner
+from mirabel.learning.variants.variant_learner import AnyStep, LogReader, TrialStep, VariantLearner
 from mirabel.scheduling.demand import TaskGuidance
 
 # An empty checkpoint ends the box's round. A new drift's first alignment gets this long past the
@@ -57,8 +58,8 @@ class TrainerCore:
         self._device = device
         self._model: Model | None = None
         self._learner: VariantLearner | None = None
-        # The learner's round, base and used position.
-        self._started: tuple[int, ModelFile, int] | None = None
+        # The learner's round, base and used labels.
+        self._started: tuple[int, ModelFile, UsedLabels] | None = None
         self._step: AnyStep | None = None
         self._is_checkpoint_sent = False
         self._finished_trial: Trial | None = None
@@ -72,7 +73,7 @@ class TrainerCore:
         previous_learner, self.job = self._learner, None
         if job is None:
             return False
-        if self._started != (job.key.round, job.base, job.used_position):
+        if self._started != (job.key.round, job.base, job.used_labels):
             try:
                 self._start_round(job)
             except OSError:
@@ -89,6 +90,13 @@ class TrainerCore:
             raise RuntimeError("add_labels was called without a job")
         self._learner.add_examples(examples, time_s, positions)
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
+
+    def restore_labels(
+        self, read_log: LogReader, get_log_start: Callable[[], int], now_s: float
+    ) -> None:
+        """Call this after each job's `add_labels`."""
+        if self._learner is not None and self.job is not None:
+            self._learner.restore_labels(read_log, get_log_start, now_s)
 
     def add_frames(self, frames: Array) -> None:
         """Take the unlabelled frames of the job's `focus.drifted_cameras`, oldest first."""
@@ -118,9 +126,9 @@ class TrainerCore:
         job, learner = self.job, self._learner
         if job is None or learner is None or (progress := learner.get_progress()) is None:
             return None
-        record, end_position, parameters = progress
+        record, next_used_labels, parameters = progress
         header = SnapshotHeader(
-            job.key, job.base, job.focus.is_alarmed, job.used_position, end_position, record
+            job.key, job.base, job.focus.is_alarmed, job.used_labels, next_used_labels, record
         )
         return Snapshot(header, parameters)
 
@@ -167,17 +175,17 @@ class TrainerCore:
         if self._learner is None or model is not self._model:
             self._model, self._learner = model, self._create_learner(model)
         self._stop_training()
-        self._learner.start_round(weights, job.base.version, job.base.variant, job.used_position)
-        self._started = (job.key.round, job.base, job.used_position)
+        self._learner.start_round(weights, job.base.version, job.base.variant, job.used_labels)
+        self._started = (job.key.round, job.base, job.used_labels)
         self._is_checkpoint_sent = False
 
     def _build_checkpoint(self, job: TrainingJob, learner: VariantLearner) -> Checkpoint:
         if isinstance(self._step, Step):
             learner.count_untrained_examples()
         progress = learner.get_progress()
-        end_position = progress.end_position if progress else job.used_position
+        next_used_labels = progress.used_labels if progress else job.used_labels
         header = CheckpointHeader(
-            job.key, self._step is not None, job.focus.is_alarmed, end_position
+            job.key, self._step is not None, job.focus.is_alarmed, next_used_labels
         )
         return Checkpoint(header, learner.build_update())
 
@@ -189,7 +197,7 @@ def encode_snapshot(
     header, parameters = snapshot
     delta = parameters - model.flatten_parameters(base_weights) if len(parameters) else None
     return Checkpoint(
-        CheckpointHeader(header.key, True, header.is_alarmed, header.end_position),
+        CheckpointHeader(header.key, True, header.is_alarmed, header.next_used_labels),
         encode_delta(model, policy, header.record, delta),
     )
 

@@ -4,12 +4,14 @@ A record's last label has the position of the record's end, and each label befor
 """
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 
 from mirabel.box.storage.label_log import LabelLogReader, LabelRecord, LogPosition, merge_records
-from mirabel.box.storage.task_history import TaskHistory
+from mirabel.box.storage.task_history import TaskHistory, read_task_history
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
 
 _SEGMENT_BYTES_MAX = 1 << 36
 
@@ -39,3 +41,12 @@ def read_labels(
         row_count = len(record.examples)
         yield record, np.array(positions[:row_count], np.int64)
         del positions[:row_count]
+
+
+def read_labels_again(
+    data_dir: Path, end: LogPosition, version: int, first_position: int
+) -> Iterator[tuple[Examples, Array]]:
+    """As `read_labels`, from the start of the segment that has `first_position`."""
+    reader = LabelLogReader(data_dir, unpack_position(first_position).segment_number)
+    for record, positions in read_labels(reader, end, read_task_history(data_dir), version):
+        yield record.examples, positions

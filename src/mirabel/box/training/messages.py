@@ -8,6 +8,7 @@ from mirabel.box.storage.models import ModelFile
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.updates import TrainingRecord
 from mirabel.learning.model.backbone import FloatArray
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial, TrialResult
 from mirabel.scheduling.demand import TaskGuidance
@@ -26,14 +27,14 @@ class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     candidates: tuple[ModelFile, ...]  # the files of `trial.variants`
     guidance: TaskGuidance
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
-    used_position: int = 0  # counted updates have used up the labels up to this position
+    used_labels: UsedLabels = UsedLabels()  # by the counted updates
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):
     key: RoundKey
     is_step_pending: bool  # the learner had work for which no idle units were left
     is_alarmed: bool = False  # as in the `TrainingFocus` that it was built with
-    end_position: int = 0  # of the newest label that the update counts
+    next_used_labels: UsedLabels = UsedLabels()  # once the update has counted
 
 
 class Checkpoint(NamedTuple):
@@ -47,17 +48,13 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
     key: RoundKey
     base: ModelFile
     is_alarmed: bool
-    used_position: int
-    end_position: int
+    used_labels: UsedLabels
+    next_used_labels: UsedLabels
     record: TrainingRecord
 
     def is_valid_for(self, job: TrainingJob) -> bool:
         """Steps from before an alarm would count in the model that the box should leave."""
-        is_same = (self.key, self.base, self.used_position) == (
-            job.key,
-            job.base,
-            job.used_position,
-        )
+        is_same = (self.key, self.base, self.used_labels) == (job.key, job.base, job.used_labels)
         return is_same and (self.is_alarmed or not job.focus.is_alarmed)
 
 

@@ -4,6 +4,7 @@ It does no network I/O, writes to no disk and holds no lock, so it may be starve
 killed at any point.
 """
 
+import functools
 import math
 import os
 import time
@@ -14,13 +15,13 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
+from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader, find_log_start
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
-from mirabel.box.training.label_positions import read_labels
+from mirabel.box.training.label_positions import pack_position, read_labels, read_labels_again
 from mirabel.box.training.messages import TrainingJob
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.allocator import release_free_memory
@@ -74,7 +75,13 @@ class Trainer:
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
             self._task_history = read_task_history(self._data_dir)
         if self._core.job is not None:
-            self._read_labels(self._core.job.base.version, now_s)
+            data_dir, version = self._data_dir, self._core.job.base.version
+            self._read_labels(version, now_s)
+            self._core.restore_labels(
+                functools.partial(read_labels_again, data_dir, self._label_log.position, version),
+                lambda: pack_position(find_log_start(data_dir)),
+                now_s,
+            )
         if self._has_mapped_file:
             self._release_memory()
 

@@ -49,6 +49,8 @@ from mirabel.learning.exchange.updates import (
     estimate_update_bytes,
     inspect_update,
 )
+from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.late_labels import describe_unused_labels
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
@@ -108,7 +110,7 @@ class SimulatedBox:
         self._waiting_labels: list[Label] = []
         self._flush_time_s = 0.0
         self._stored_upload: Upload | None = None
-        self._stored_positions = (0, 0)  # as in its `LabelRange`
+        self._stored_labels = (UsedLabels(), UsedLabels())  # as in its `LabelRange`
         self._counted_round = 0  # the last that counted an update of this box
         # What the interval, and the round, have produced so far.
         self._reports: list[DeliveredReport] = []
@@ -176,8 +178,8 @@ class SimulatedBox:
             period_s,
             models,
             self._stored_upload,
-            used_position=self._stored_positions[0],
-            stored_end_position=self._stored_positions[1],
+            used_labels=self._stored_labels[0],
+            stored_used_labels=self._stored_labels[1],
             update_bytes=int(self._update_bytes),
         )
         self._polls.poll_time_s = now_s
@@ -254,6 +256,12 @@ class SimulatedBox:
             self._selector.observe_labels(build_examples(labels, self._context.pools.inputs), now_s)
         self._review_choice(now_s)
         self._trainer.append_labels(labels, now_s)
+        job = self._machine.get_job()
+        if job and self._selector.needs_unused_labels(job.key.round, job.used_labels, now_s):
+            start = job.used_labels.get_first_unused_position()
+            rows = describe_unused_labels(self._trainer.read_log(start), job.used_labels)
+            self._selector.observe_unused_labels(rows, job.key.round, now_s)
+            self._review_choice(now_s)
         self._trainer.accept_job(self._machine.get_job(), now_s)
 
     def _review_choice(self, now_s: float) -> None:
@@ -366,12 +374,12 @@ class SimulatedBox:
                     is_counted = upload.round == self._counted_round
                     status = UploadStatus("counted" if is_counted else "absent", upload.digest)
                     self._perform_effects(self._machine.accept_status(upload, status), now_s)
-                case StoreUpdate(key, payload, end_position):
+                case StoreUpdate(key, payload, used_labels):
                     digest = compute_digest(payload)
                     upload = Upload(key.round, self.id, key.base_version, digest, payload)
                     self._stored_upload = upload
-                    self._stored_positions = (self._machine.used_position, end_position)
-                    self._perform_effects(self._machine.finish_store(upload, end_position), now_s)
+                    self._stored_labels = (self._machine.used_labels, used_labels)
+                    self._perform_effects(self._machine.finish_store(upload, used_labels), now_s)
                 case SendUpload(upload):
                     self._start_upload(upload, max(now_s, self._faults.flood_time_s or 0.0))
                 case CancelUpload(upload):

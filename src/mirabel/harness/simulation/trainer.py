@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -17,9 +17,12 @@ from mirabel.harness.simulation.faults import select_outages
 from mirabel.harness.simulation.server import Label, build_examples
 from mirabel.harness.simulation.versions import VersionCache
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.meter import IdleAccount
+
+_LOG_LABEL_COUNT = 4096  # at least this many stay in the log
 
 
 class SimulatedTrainer:
@@ -40,7 +43,7 @@ class SimulatedTrainer:
         self._seed = compute_learner_seed(format_box_id(box_index), box_index)
         outages = select_outages(conditions.events, "box", "trainer")
         self._can_restart = any(isinstance(outage, Crash) for outage in outages)
-        self._log: list[tuple[list[Label], float, int]] = []  # only if the trainer can restart
+        self._log = deque[tuple[list[Label], float, int]]()  # each with its first position
         self._label_count = 0  # the position of the newest label
         self._now_s = 0.0
         self.training_s = 0.0  # cumulative device time
@@ -64,8 +67,16 @@ class SimulatedTrainer:
         if labels and self._context.policy.training.enabled:
             self._unread.append((labels, now_s, self._label_count + 1))
             self._label_count += len(labels)
-            if self._can_restart:
-                self._log.append(self._unread[-1])
+            self._log.append(self._unread[-1])
+            start = self._label_count - _LOG_LABEL_COUNT
+            while not self._can_restart and len(self._log) > 1 and self._log[1][2] < start:
+                self._log.popleft()
+
+    def read_log(self, start_position: int) -> Iterator[tuple[Examples, Array]]:
+        entries = [entry for entry in self._log if entry[2] + len(entry[0]) > start_position]
+        if labels := [label for entry in entries for label in entry[0]]:
+            examples = build_examples(labels, self._context.pools.inputs)
+            yield examples, entries[0][2] + np.arange(len(labels))
 
     def accept_job(self, job: TrainingJob | None, now_s: float) -> None:
         self._now_s = self.wake_time_s = now_s
@@ -74,6 +85,7 @@ class SimulatedTrainer:
             labels, time_s, first_position = self._unread.popleft()
             examples = build_examples(labels, self._context.pools.inputs)
             self._core.add_labels(examples, time_s, first_position + np.arange(len(labels)))
+        self._core.restore_labels(self.read_log, lambda: self._log[0][2], now_s)
 
     def run_next_step(self, now_s: float) -> TrainerMessage | None:
         self._now_s, job = now_s, self._core.job

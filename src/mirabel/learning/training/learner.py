@@ -20,7 +20,7 @@ from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recent
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.trajectory import Trajectory
-from mirabel.learning.training.unused_labels import UnusedLabels
+from mirabel.learning.training.unused_labels import UnusedLabels, UsedLabels
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 
@@ -54,7 +54,7 @@ class Progress(NamedTuple):
     """What an update would hold now."""
 
     record: TrainingRecord
-    end_position: int  # of the newest label that `record` counts
+    used_labels: UsedLabels  # once the update has counted
     parameters: FloatArray  # a view that the next step changes, or empty for an update of zeros
 
 
@@ -63,7 +63,7 @@ class _Round:
     base_version: int
     trajectory: Trajectory
     task_weight_sums: Array
-    end_position: int = 0  # of the newest label that preceded a step
+    end_sequence: int = 0  # of the newest label that preceded a step
     spent_credit: float = 0.0
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
@@ -100,8 +100,7 @@ class LocalLearner:
         self._drift_priorities = np.ones(model.task_count, np.float32)
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
-        self._unused_labels = UnusedLabels(model.task_count)
-        self._last_position = 0
+        self.labels = UnusedLabels(model.task_count)
         self._has_drift_epochs = False
         self._aligner = Aligner(model) if model.trains_scales and self._settings.enabled else None
         self._is_stable = True  # whether the base is the stable model
@@ -123,21 +122,37 @@ class LocalLearner:
         is_new = bool(self._drifted_cameras) and self._is_alarmed and self.get_progress() is None
         return is_new and self._aligner is not None and self._aligner.expects_estimate
 
+    @property
+    def free_row_count(self) -> int:
+        """How many deferred labels fit beside the unused ones, and those that are yet to come."""
+        return max(self._store.ring_capacity // 2 - len(self.labels), 0)
+
     def add_examples(
-        self, examples: Examples, now_s: float, positions: Array | None = None
+        self,
+        examples: Examples,
+        now_s: float,
+        positions: Array | None = None,
+        time_s: float | None = None,
     ) -> None:
-        """`positions` is as in `UnusedLabels`. By default they follow the previous call's."""
+        """`positions` is as in `UnusedLabels`. By default they follow the previous call's.
+
+        `time_s` dates the examples, if they are older than `now_s`.
+        """
         if positions is None:
-            positions = self._last_position + 1 + np.arange(len(examples))
+            positions = self.labels.sequence + 1 + np.arange(len(examples))
         rows = self._model.can_train(examples.labels, examples.task_indices)
         examples, positions = examples.select_rows(rows), positions[rows]
         if not self._settings.enabled or len(examples) == 0:
             return
-        self._last_position = int(positions[-1])
-        self._unused_labels.add_labels(examples, positions)
-        self._store.add_examples(examples, now_s, positions)
+        time_s = now_s if time_s is None else time_s
+        self.labels.add_labels(examples, positions, time_s)
+        self._store.add_examples(examples, time_s, positions)
         self._update_drifted_tasks(now_s)
         self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
+
+    def earn_first_step(self) -> None:
+        """Labels that are too few to earn a step get one."""
+        self._sample_credit = max(self._sample_credit, self._settings.batch_size)
 
     def add_frames(self, frames: Array) -> None:
         """Take unlabelled frames of the cameras that `set_input_drift` named, oldest first."""
@@ -155,25 +170,25 @@ class LocalLearner:
     def count_untrained_examples(self) -> None:
         """Add the examples that wait for compute to the weight of this round's update."""
         if self._round is not None:
-            self._round.lacks_compute, self._round.end_position = True, self._last_position
+            self._round.lacks_compute, self._round.end_sequence = True, self.labels.sequence
 
     def start_round(
         self,
         base_weights: Weights,
         base_version: int,
-        used_position: int | None = None,
+        used_labels: UsedLabels | None = None,
         is_stable: bool = True,
     ) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns.
 
-        `used_position` is the `end_position` of the last counted update. By default, the previous
-        round's update was counted.
+        `used_labels` is that of the last counted update. By default, the previous round's update
+        was counted.
         """
-        model, labels = self._model, self._unused_labels
-        if used_position is None:
-            used_position = labels.get_last_position(self._count_update_labels())
-        labels.use_labels(used_position)
-        self._store.used_position = used_position
+        model, labels = self._model, self.labels
+        if used_labels is None:
+            used_labels = labels.compute_used_labels(self._count_update_labels())
+        labels.use_labels(used_labels)
+        self._store.use_labels(used_labels)
         self._round = None  # frees two copies of the model before the next are made
         self._optimizer.start_round()
         extrapolation = 0.0 if model.anchoring else self._settings.extrapolation
@@ -182,16 +197,26 @@ class LocalLearner:
         self._is_stable = is_stable
         if self._aligner is not None:
             self._aligner.start_round(base_weights, is_stable)
-        if labels:  # earlier steps on them are lost, and labels too few to earn a step get one
+        if labels:  # earlier steps on them are lost
             credit = float(self._epoch_counts @ labels.count_by_task(len(labels))[0])
-            self._sample_credit = max(self._sample_credit, credit, self._settings.batch_size)
+            self._sample_credit = max(self._sample_credit, credit)
+            self.earn_first_step()
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
-        """Declare that the task drifted at `before_s`. Its older examples are only restyled."""
-        has_discarded = self._store.discard_examples(task_index, before_s)
-        if has_discarded and self._model.trains_scales and (state := self._round):
+        """Declare that the task drifted at `before_s`. Its older examples are only restyled.
+
+        Those that are unused are deferred.
+        """
+        positions = self._store.discard_examples(task_index, before_s)
+        self.labels.defer_labels(task_index, before_s, positions)
+        if len(positions) and self._model.trains_scales and (state := self._round):
             # The running statistics describe the old conditions, and the learning rate has decayed.
             self._restart_steps(state)
+
+    def defer_restored_examples(self, positions: Array) -> None:
+        self.labels.defer_restored_labels(positions)
+        if self._store.drop_examples(positions) and self._model.trains_scales and self._round:
+            self._restart_steps(self._round)
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
         """Train on each task in proportion to its labels times its weight over the fleet's labels.
@@ -276,7 +301,7 @@ class LocalLearner:
         self._sample_credit -= credit
         self._round.spent_credit += credit
         self._round.task_weight_sums += self._task_weights
-        self._round.end_position = self._last_position
+        self._round.end_sequence = self.labels.sequence
 
     def get_progress(self) -> Progress | None:
         """Return `None` if no label and no unlabelled frame counts."""
@@ -284,7 +309,7 @@ class LocalLearner:
         if state is None or not (label_count or state.estimate):
             return None
         step_count = state.trajectory.step_count
-        example_counts, wrong_counts = self._unused_labels.count_by_task(label_count)
+        example_counts, wrong_counts = self.labels.count_by_task(label_count)
         weights = state.task_weight_sums / step_count if step_count else self._task_weights
         _, frame_count, pass_count = state.estimate or (None, 0, 0)
         record = TrainingRecord(
@@ -300,7 +325,7 @@ class LocalLearner:
         is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
         is_zero = (is_correct or step_count == 0) and state.estimate is None
         parameters = state.trajectory.vector[: 0 if is_zero else None]
-        return Progress(record, self._unused_labels.get_last_position(label_count), parameters)
+        return Progress(record, self.labels.compute_used_labels(label_count), parameters)
 
     def build_update(self) -> bytes | None:
         """Encode the progress so far, with no side effect. `None` as in `get_progress`."""
@@ -333,7 +358,7 @@ class LocalLearner:
         if self._aligner is None or state.has_batch_statistics:
             return "labels"
         frame_count_min = 0 if self._is_stable else self._settings.scales.batch_size // 2
-        counts, wrong_counts = self._unused_labels.count_by_task(len(self._unused_labels))
+        counts, wrong_counts = self.labels.count_by_task(len(self.labels))
         is_mostly_right = sum(wrong_counts) < _STATISTICS_ERROR_RATE_MIN * sum(counts)
         if self._drifted_cameras and (state.estimate or not self._is_stable or is_mostly_right):
             frame_count_min = _STATISTICS_FRAME_COUNT_MIN
@@ -344,7 +369,7 @@ class LocalLearner:
         state = self._round
         if state is None or not (state.trajectory.step_count or state.lacks_compute):
             return 0
-        label_count = self._unused_labels.count_labels(state.end_position)
+        label_count = self.labels.count_labels(state.end_sequence)
         credit = self._sample_credit
         if state.lacks_compute or not self._has_drift_epochs or credit < self._settings.batch_size:
             return label_count

@@ -15,6 +15,7 @@ from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.rebalancing import compute_frame_weights, draw_strata
 from mirabel.learning.training.restyling import Restyler
+from mirabel.learning.training.unused_labels import UsedLabels
 
 _RING_CAPACITY_MIN = 64
 _CAPACITY_MAX = 1 << 14
@@ -71,7 +72,15 @@ class ExampleStore:
         self._restylers: dict[int, Restyler] = {}  # by task, until it gets new examples
         self._magnitudes = np.zeros(capacity)  # of float inputs
         self._positions = np.zeros(self._ring_capacity, np.int64)  # as in `UnusedLabels`
-        self.used_position = 0
+        self._is_unused = np.zeros(self._ring_capacity, np.bool)
+        self._used_labels = UsedLabels()
+
+    @property
+    def ring_capacity(self) -> int:
+        return self._ring_capacity
+
+    def use_labels(self, used_labels: UsedLabels) -> None:
+        self._used_labels, self._is_unused = used_labels, used_labels.find_unused(self._positions)
 
     def add_examples(
         self, examples: Examples, now_s: float, positions: Array | None = None
@@ -85,6 +94,7 @@ class ExampleStore:
         self._ring_count += len(newest)
         self._write_rows(slots, newest, now_s)
         self._positions[slots] = 0 if positions is None else positions[-self._ring_capacity :]
+        self._is_unused[slots] = self._used_labels.find_unused(self._positions[slots])
         has_history = self._settings.replay_fraction or self._settings.restyled_fraction
         if (has_history or self._groups_frames) and (rows := self._admit_rows(newest, now_s)):
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
@@ -94,19 +104,27 @@ class ExampleStore:
             for task_index in set(newest.task_indices.tolist()):
                 self._drop_outliers(task_index)
 
-    def discard_examples(self, task_index: int, before_s: float) -> bool:
-        """Return whether any recent example was dropped."""
+    def discard_examples(self, task_index: int, before_s: float) -> Array:
+        """Return the positions of the recent examples that were dropped."""
         self._onsets_s[task_index] = before_s
         mask = (self._task_indices == task_index) & (self._times_s < before_s)
         # A drift outdates a frame for every task. Discarding all of a task's labels is no drift.
         if self._groups_frames and before_s < math.inf:
             mask |= np.isin(self._frame_keys, self._frame_keys[mask]) & (self._times_s < before_s)
         mask &= self._times_s > -np.inf
-        has_recent_rows = bool(mask[: self._ring_capacity].any())
+        positions: Array = self._positions[mask[: self._ring_capacity]]
         self._drop_rows(mask[: self._ring_capacity])
         mask[: self._ring_capacity] = False
         self._is_outdated |= mask
-        return has_recent_rows
+        return positions
+
+    def drop_examples(self, positions: Array) -> bool:
+        """Return whether any of them was recent."""
+        mask = np.isin(self._positions, positions) & (
+            self._times_s[: self._ring_capacity] > -np.inf
+        )
+        self._drop_rows(mask)
+        return bool(mask.any())
 
     def find_drifted_tasks(self, now_s: float) -> Array:
         """Return, by task, whether it has drifted within the replay window."""
@@ -202,7 +220,7 @@ class ExampleStore:
 
     def _find_recent_ring_rows(self, now_s: float) -> Array:
         times_s = self._times_s[: self._ring_capacity]
-        is_recent: Array = (self._positions > self.used_position) & (times_s > -np.inf)
+        is_recent: Array = self._is_unused & (times_s > -np.inf)
         is_recent |= times_s > now_s - self._settings.window_s
         return is_recent
 

@@ -1,4 +1,11 @@
-"""The labels that no counted update has used up. They are the weight of a box's next update."""
+"""The labels that no counted update has used up. They are the weight of a box's next update.
+
+A label's position is an integer that increases with its arrival. A label is deferred while the box
+trains a model for other conditions than its frame's. It is then in no update, and stays unused.
+"""
+
+import zlib
+from typing import NamedTuple, Self
 
 import numpy as np
 
@@ -7,43 +14,127 @@ from mirabel.learning.model.examples import Examples
 
 # Bounds the memory during a long outage or freeze. Older labels are dropped.
 _LABEL_COUNT_MAX = 1 << 18
-_DTYPE = np.dtype([("position", np.int64), ("task_index", np.int16), ("is_wrong", np.bool)])
+# Bounds a `UsedLabels` to about 30 kB. The label log usually evicts a deferred label sooner.
+_DEFERRED_COUNT_MAX = 1 << 13
+_DTYPE = np.dtype(
+    [
+        ("position", np.int64),
+        ("sequence", np.int64),  # increases in the order in which training gets the labels
+        ("time_s", np.float64),
+        ("task_index", np.int16),
+        ("variant", np.int8),  # that answered
+        ("is_wrong", np.bool),
+    ]
+)
+
+
+class UsedLabels(NamedTuple):
+    """Every label up to `position`, except those in `exceptions`."""
+
+    position: int = 0
+    exceptions: bytes = b""  # the compressed differences between their positions
+
+    @classmethod
+    def create(cls, position: int, unused_positions: Array) -> Self:
+        positions = np.sort(unused_positions[unused_positions <= position])[-_DEFERRED_COUNT_MAX:]
+        differences = np.diff(positions, prepend=0).astype("<i8").tobytes()
+        return cls(position, differences and zlib.compress(differences, 1))
+
+    def list_exceptions(self) -> Array:
+        """If `exceptions` is corrupt, there are none, so that no label counts twice."""
+        try:
+            return np.frombuffer(zlib.decompress(self.exceptions), "<i8").cumsum()
+        except zlib.error:
+            return np.zeros(0, np.int64)
+
+    def get_first_unused_position(self) -> int:
+        return int(self.list_exceptions().min(initial=self.position + 1))
+
+    def find_unused(self, positions: Array) -> Array:
+        is_unused: Array = positions > self.position
+        if self.exceptions and not is_unused.all():
+            is_unused |= np.isin(positions, self.list_exceptions())
+        return is_unused
 
 
 class UnusedLabels:
-    """Holds no inputs. A label's position is an integer that increases with its arrival."""
+    """Holds no inputs. Its length and its counts omit the deferred labels."""
 
-    def __init__(self, task_count: int, used_position: int = 0) -> None:
+    def __init__(self, task_count: int) -> None:
         self._task_count = task_count
         self._rows = np.zeros(0, _DTYPE)
-        self.used_position = used_position  # every label up to it is used up
+        self.deferred = np.zeros(0, _DTYPE)
+        self.used = UsedLabels()
+        self.sequence = 0  # of the newest label
 
     def __len__(self) -> int:
         return len(self._rows)
 
-    def add_labels(self, examples: Examples, positions: Array) -> None:
+    def add_labels(
+        self, examples: Examples, positions: Array, time_s: float, is_deferred: bool = False
+    ) -> None:
+        """Used labels are ignored. A deferred label may be added again, which restores it."""
         rows = np.zeros(len(examples), _DTYPE)
         rows["position"], rows["task_index"] = positions, examples.task_indices
-        rows["is_wrong"] = examples.is_wrong
-        rows = rows[positions > self.used_position]
+        rows["is_wrong"], rows["variant"] = examples.is_wrong, examples.variants
+        rows["time_s"], rows["sequence"] = time_s, self.sequence + 1 + np.arange(len(rows))
+        self.sequence += len(rows)
+        rows = rows[self.used.find_unused(positions)]
+        if is_deferred:
+            self._add_deferred_rows(rows)
+            return
         self._rows = np.concatenate([self._rows, rows])[-_LABEL_COUNT_MAX:]
+        if len(self.deferred) and positions[0] <= self.deferred["position"][-1]:
+            self.deferred = self.deferred[~np.isin(self.deferred["position"], positions)]
 
-    def use_labels(self, used_position: int) -> None:
-        self.used_position = used_position
-        self._rows = self._rows[self.count_labels(used_position) :]
+    def defer_labels(self, task_index: int, before_s: float, positions: Array) -> None:
+        """Defer the task's labels from before `before_s`, and those at `positions`."""
+        is_deferred = (self._rows["task_index"] == task_index) & (self._rows["time_s"] < before_s)
+        if len(positions):
+            is_deferred |= np.isin(self._rows["position"], positions)
+        if is_deferred.any():
+            self._add_deferred_rows(self._rows[is_deferred])
+            self._rows = self._rows[~is_deferred]
 
-    def count_labels(self, position_max: int) -> int:
-        return int(self._rows["position"].searchsorted(position_max, "right"))
+    def defer_restored_labels(self, positions: Array) -> None:
+        """They precede every onset."""
+        is_deferred = np.isin(self._rows["position"], positions)
+        self._rows["time_s"][is_deferred] = -np.inf
+        self._add_deferred_rows(self._rows[is_deferred])
+        self._rows = self._rows[~is_deferred]
 
-    def get_last_position(self, label_count: int) -> int:
-        """Return the `used_position` after the oldest `label_count` labels are used up."""
-        return int(self._rows["position"][label_count - 1]) if label_count else self.used_position
+    def drop_evicted_labels(self, log_start_position: int) -> None:
+        self.deferred = self.deferred[self.deferred["position"] >= log_start_position]
+
+    def use_labels(self, used: UsedLabels) -> None:
+        self.used = used
+        self._rows = self._rows[used.find_unused(self._rows["position"])]
+        self._add_deferred_rows(self._rows[:0])
+
+    def count_labels(self, sequence_max: int) -> int:
+        return int(self._rows["sequence"].searchsorted(sequence_max, "right"))
+
+    def compute_used_labels(self, label_count: int) -> UsedLabels:
+        """Return `used` as it would be once the first `label_count` labels are used up."""
+        if label_count == 0:
+            return self.used
+        positions = self._rows["position"]
+        position = max(int(positions[:label_count].max()), self.used.position)
+        unused_positions = np.concatenate([positions[label_count:], self.deferred["position"]])
+        return UsedLabels.create(position, unused_positions)
 
     def count_by_task(self, label_count: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
-        """Return the `example_counts` and `wrong_counts` of the oldest `label_count` labels."""
+        """Return the `example_counts` and `wrong_counts` of the first `label_count` labels."""
         rows = self._rows[:label_count]
         task_indices = rows["task_index"]
         return (
             tuple(np.bincount(task_indices, minlength=self._task_count).tolist()),
             tuple(np.bincount(task_indices[rows["is_wrong"]], minlength=self._task_count).tolist()),
         )
+
+    def _add_deferred_rows(self, rows: Array) -> None:
+        rows = np.concatenate([self.deferred, rows])
+        rows = rows[self.used.find_unused(rows["position"])]
+        # A counted update has passed these, so they precede every onset, even a forgotten one.
+        rows["time_s"][rows["position"] <= self.used.position] = -np.inf
+        self.deferred = rows[rows["position"].argsort(kind="stable")][-_DEFERRED_COUNT_MAX:]

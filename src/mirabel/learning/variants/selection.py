@@ -11,14 +11,20 @@ from typing import Literal, NamedTuple, get_args
 
 import numpy as np
 
-from mirabel.learning.exchange.variants import STABLE, ModelPointer
+from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX, ModelPointer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.input_matching import Camera, InputMatcher, select_one_drift
-from mirabel.learning.variants.late_labels import LabelFilter, LateLabels, encode_distance_function
-from mirabel.learning.variants.signatures import describe_frames, encode_signature
+from mirabel.learning.variants.late_labels import (
+    LabelFilter,
+    LabelRows,
+    LateLabels,
+    encode_distance_function,
+)
+from mirabel.learning.variants.signatures import describe_frames, encode_signature, is_separable
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SCORE_MAX, SUSPECTED_SCORE
 
@@ -58,6 +64,8 @@ class TrainingFocus(NamedTuple):
     signature: bytes = b""  # these two are as in `TrainingRecord`
     is_late: bool = False
     label_filter: LabelFilter = LabelFilter()
+    # A label from before the onset is trained on if one of these answered, and the filter keeps it.
+    earlier_variants: tuple[int, ...] = ()
 
     @property
     def is_alarmed(self) -> bool:
@@ -82,6 +90,7 @@ class VariantSelector:
         self._alarmed_cameras: list[int] = []  # of the one drift that the box is to learn
         self._has_new_input_alarm = False
         self._late = LateLabels()
+        self._late_switch_count = 0
         self._late_variant: int | None = None  # set while the box trains on late labels
         self._onsets_s: dict[int, float] = {}
         # For each of `task_indices` that has shown no drift: its labels since its last trial.
@@ -144,7 +153,8 @@ class VariantSelector:
 
     def get_focus(self) -> TrainingFocus:
         detectors, is_late = self.alarms.detectors, self._late_variant is not None
-        needed = self._late.task_indices if is_late else self.task_indices
+        late = self._late.current if is_late else None
+        needed = late.task_indices if late else self.task_indices
         is_misplaced = is_late and (self.variant == STABLE or self.variant != self._late_variant)
         certain = self.alarms.input_tasks.union(needed if is_misplaced else ())
         tasks, drifted = range(len(detectors)), needed.union(self._list_alarmed_tasks())
@@ -152,7 +162,7 @@ class VariantSelector:
             len(self._list_camera_tasks(x)) < 2 for x in self._cameras
         )
         cameras = self._alarmed_cameras or self._list_confirmed_cameras()
-        statistics = self._late.statistics if is_late else self._compute_drift_statistics(drifted)
+        statistics = late.statistics if late else self._compute_drift_statistics(drifted)
         is_overruled = any(map(self.inputs.is_overruled, self._select_cameras(drifted).values()))
         return TrainingFocus(
             tuple(int(SCORE_MAX if task in certain else detectors[task].score) for task in tasks),
@@ -163,6 +173,7 @@ class VariantSelector:
             b"" if statistics is None or is_overruled else encode_signature(statistics),
             is_late,
             self._create_label_filter(),
+            self._list_earlier_variants(),
         )
 
     def start_model(self, pointer: ModelPointer, variant: int, now_s: float) -> None:
@@ -204,13 +215,12 @@ class VariantSelector:
             and examples.is_wrong.mean() < _CORRECT_ERROR_RATE_MAX
         )
         new_cameras = [key for key, x in self._cameras.items() if x.view and x.history is None]
-        if is_correct and self._late.statistics is None and not new_cameras:
+        if is_correct and not self._late.drifts and not new_cameras:
             self._late.count_labels(0, len(examples), now_s)
         elif space := self.inputs.label_space:
-            present = [item.view.position for item in self._cameras.values() if item.view]
-            known = list(self.inputs.positions.values())
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
-            is_late = self._late.add_labels(space, statistics, tasks, present, known, now_s)
+            labels = LabelRows(statistics, tasks)
+            is_late = self._late.add_labels(space, labels, *self._list_conditions(), now_s)
             for key in new_cameras:
                 own = self._list_camera_tasks(key)
                 rows = np.isin(tasks, [*own]) & (examples.variants == STABLE) & ~is_late
@@ -225,6 +235,15 @@ class VariantSelector:
         for task in self._assumed_label_counts:
             is_counted = (examples.task_indices == task) & (examples.variants == self.variant)
             self._assumed_label_counts[task] += int(is_counted.sum())
+
+    def needs_unused_labels(self, round_number: int, used: UsedLabels, now_s: float) -> bool:
+        """Return whether to read the log, and pass the result to `observe_unused_labels`."""
+        is_free = not self._has_own_drift() and self.inputs.label_space is not None
+        return is_free and self._late.begin_review(round_number, bool(used.exceptions), now_s)
+
+    def observe_unused_labels(self, rows: LabelRows, round_number: int, now_s: float) -> None:
+        if space := self.inputs.label_space:
+            self._late.finish_review(space, rows, *self._list_conditions(), round_number, now_s)
 
     def review_choice(self, now_s: float) -> None:
         """Act on the inputs and the alarms. Call this after new frames or labels, and regularly."""
@@ -340,22 +359,44 @@ class VariantSelector:
 
     def _review_late_labels(self, now_s: float) -> None:
         """A box with no drift of its own trains the model that its late labels are for."""
-        late, space, previous = self._late, self.inputs.space, self._late_variant
-        is_training = previous == self.variant != STABLE
-        late.record_model(self._models[self.variant].digest if is_training else None, now_s)
-        is_needed = self._requested is not None and bool(self._requested.task_indices)
-        if self.task_indices or self._list_alarmed_tasks() or is_needed:
-            late.clear_drift()
+        late, space = self._late, self.inputs.space
+        if self._has_own_drift():
+            late.clear_drifts()
         self._late_variant = None
-        if late.statistics is not None and space is not None:
+        if late.current is not None and space is not None:
             positions = self.inputs.positions.items()
             sources = {key: item for key, item in positions if not self._models[key].checkpoint_of}
             self._late_variant = late.find_variant(space, sources)
-        if (previous is None) != (self._late_variant is None) and not self._list_alarmed_tasks():
-            self._onsets_s = dict.fromkeys(range(self._task_count), now_s)
+        if late.switch_count != self._late_switch_count:  # the trainer sorts its labels again
+            self._late_switch_count = late.switch_count
+            tasks = {*range(self._task_count)} - self._list_alarmed_tasks() - self.task_indices
+            self._onsets_s |= dict.fromkeys(tasks, now_s)
         variant = self._late_variant or STABLE
         if self._requested is None and not self.task_indices and variant != self.variant:
             self._request_switch(Switch(variant, frozenset(), "late_labels"), now_s)
+
+    def _has_own_drift(self) -> bool:
+        is_needed = self._requested is not None and bool(self._requested.task_indices)
+        return bool(self.task_indices or self._list_alarmed_tasks() or is_needed)
+
+    def _list_conditions(self) -> tuple[list[Array], list[Array]]:
+        """Return the positions of the cameras, and those of the variants."""
+        present = [item.view.position for item in self._cameras.values() if item.view]
+        return present, list(self.inputs.positions.values())
+
+    def _list_earlier_variants(self) -> tuple[int, ...]:
+        """A new drift takes no earlier label, which would slow its recovery."""
+        if self._has_own_drift():
+            return () if self._list_alarmed_tasks() or self.variant == STABLE else (self.variant,)
+        if self.inputs.label_space is not None and not self._late.is_reviewed:
+            return ()
+        if self._late_variant is None and self.variant != STABLE:  # it is about to leave
+            return ()
+        # Without a signature, only the model that answered shows which drift a label is of.
+        positions = self.inputs.positions.items() if self.inputs.label_space else ()
+        unsigned = self._models.keys() - {STABLE, *(x for x, y in positions if is_separable(y))}
+        excluded = unsigned if self._late_variant is None else ()
+        return tuple(key for key in range(VARIANT_COUNT_MAX + 1) if key not in excluded)
 
     def _plan_trial(self, is_certain: bool, now_s: float) -> None:
         detectors, is_stable = self.alarms.detectors, self.variant == STABLE
@@ -505,12 +546,12 @@ class VariantSelector:
     def _create_label_filter(self) -> LabelFilter:
         """A task learns what its drifted cameras see, or else what any of its cameras does."""
         views = {key: item.view for key, item in self._cameras.items() if item.view}
-        space, late = self.inputs.label_space, self._late.statistics
-        has_conditions = self.inputs.positions or self._alarmed_cameras or late is not None
+        space, late = self.inputs.label_space, self._late.current
+        has_conditions = self.inputs.positions or self._alarmed_cameras or self._late.drifts
         if space is None or not has_conditions or len(views) > _FILTERED_CAMERA_COUNT_MAX:
             return LabelFilter()
         normal = np.zeros(len(space.mean))
-        target = normal if late is None else space.locate_statistics(late)
+        target = normal if late is None else space.locate_statistics(late.statistics)
         target = self.inputs.positions.get(self._late_variant or STABLE, target)
         positions = [target, *(view.position for view in views.values())]
         drifted = {key for key in views if self.get_camera_model(key) != STABLE}
@@ -521,8 +562,12 @@ class VariantSelector:
             indices = tuple(i for i, key in own.items() if key in drifted) or (0, *own)
             if not own and task in self.task_indices:  # no frame shows what it sees
                 indices = tuple(range(len(positions) + 1 + len(self.inputs.positions)))
-            indices_by_task.append(indices if late is None else (0,))
+            indices_by_task.append(indices)
         positions += [normal, *self.inputs.positions.values()]
+        for drift in self._late.drifts:
+            if drift is late:
+                indices_by_task = [(0, len(positions))] * self._task_count
+            positions.append(space.locate_statistics(drift.statistics))
         functions = tuple(encode_distance_function(space, position) for position in positions)
         return LabelFilter(functions, tuple(indices_by_task))
 

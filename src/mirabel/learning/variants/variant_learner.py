@@ -1,7 +1,7 @@
 """A box's learner, as the selector directs it. The caller owns the clock and charges each step."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,6 +19,7 @@ from mirabel.learning.training.adaptation import (
     can_adapt_heads,
 )
 from mirabel.learning.training.learner import LocalLearner, Progress, Step
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import (
     LabelledRow,
@@ -32,6 +33,10 @@ from mirabel.scheduling.demand import TaskGuidance
 
 # The agent and the trainer read the clock separately for one group of labels.
 _CLOCK_ERROR_S = 0.02
+_RESTORED_AGE_S = 600.0  # of a restored label, if there was no onset
+
+# Yields the labels of the log with their positions, from at most the given position on.
+LogReader = Callable[[int], Iterable[tuple[Examples, Array]]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +62,8 @@ class VariantLearner:
         self._adapter = HeadAdapter(model, costs) if is_adapting else None
         self._trial_rows = TrialRows()
         self._variant = STABLE
-        self._used_position = 0
+        self._restored_state: tuple[object, ...] = ()  # for which no deferred label is left
+        self._earlier_positions: list[int] = []  # restored because of `earlier_variants`
         self._focus = TrainingFocus()
         self._label_fractions: tuple[float, ...] = ()
 
@@ -66,11 +72,19 @@ class VariantLearner:
         return self._learner.is_awaiting_alignment
 
     def start_round(
-        self, base_weights: Weights, version: int, variant: int, used_position: int | None = None
+        self,
+        base_weights: Weights,
+        version: int,
+        variant: int,
+        used_labels: UsedLabels | None = None,
     ) -> None:
         """Train the model that the box now serves. Call this again after a switch."""
-        self._variant, self._used_position = variant, used_position or 0
-        self._learner.start_round(base_weights, version, used_position, variant == STABLE)
+        self._variant = variant
+        self._learner.start_round(base_weights, version, used_labels, variant == STABLE)
+        positions = np.array(self._earlier_positions, np.int64)
+        self._earlier_positions = positions[
+            self._learner.labels.used.find_unused(positions)
+        ].tolist()
         if self._adapter is not None:
             self._adapter.start_model(base_weights, version, variant)
 
@@ -78,15 +92,51 @@ class VariantLearner:
         self, examples: Examples, now_s: float, positions: Array | None = None
     ) -> None:
         """`positions` is as in `LocalLearner`."""
-        if self._adapter is not None and (positions is None or positions[-1] > self._used_position):
+        labels = self._learner.labels
+        if positions is None:
+            positions = labels.sequence + 1 + np.arange(len(examples))
+        if self._adapter is not None and positions[-1] > labels.used.position:
             self._adapter.add_examples(examples)
         rows = self._model.can_train(examples.labels, examples.task_indices)
+        examples, positions = examples.select_rows(rows), positions[rows]
         if self._is_enabled:
-            self._trial_rows.add_examples(examples.select_rows(rows), now_s)
-        rows &= ~np.isin(examples.task_indices, self._list_excluded_tasks())
-        rows &= self._focus.label_filter.select_rows(examples)
-        positions = None if positions is None else positions[rows]
-        self._learner.add_examples(examples.select_rows(rows), now_s, positions)
+            self._trial_rows.add_examples(examples, now_s)
+            rows = ~np.isin(examples.task_indices, self._list_excluded_tasks())
+            rows &= self._focus.label_filter.select_rows(examples)
+            rows &= (positions > labels.used.position) | ~labels.used.find_unused(positions)
+            if not rows.all():
+                deferred = examples.select_rows(~rows)
+                labels.add_labels(deferred, positions[~rows], now_s, is_deferred=True)
+                examples, positions = examples.select_rows(rows), positions[rows]
+        self._learner.add_examples(examples, now_s, positions)
+
+    def restore_labels(
+        self, read_log: LogReader, get_log_start: Callable[[], int], now_s: float
+    ) -> None:
+        """Train on the deferred labels that suit the focus. It reads only after a change."""
+        learner, focus = self._learner, self._focus
+        if len(learner.labels.deferred) == 0:
+            return
+        learner.labels.drop_evicted_labels(get_log_start())
+        conditions = (len(focus.label_filter.functions), focus.label_filter.indices_by_task)
+        selection = (focus.onsets_s, focus.clean_task_indices, focus.earlier_variants)
+        state = (self._variant, conditions, selection)
+        if state == self._restored_state or learner.free_row_count == 0:
+            return
+        candidates = self._select_candidates()
+        time_s = max((*focus.onsets_s, now_s - _RESTORED_AGE_S))
+        for examples, positions in read_log(int(candidates[0])) if len(candidates) else ():
+            rows = np.flatnonzero(np.isin(positions, candidates))
+            is_selected = focus.label_filter.select_rows(examples.select_rows(rows), focus.is_late)
+            if len(rows := rows[is_selected][: learner.free_row_count]):
+                learner.add_examples(examples.select_rows(rows), now_s, positions[rows], time_s)
+                learner.earn_first_step()
+                self._earlier_positions += (
+                    positions[rows].tolist() if focus.earlier_variants else []
+                )
+            if learner.free_row_count == 0:
+                return
+        self._restored_state = state
 
     def add_frames(self, frames: Array) -> None:
         """Take the unlabelled frames of the focus's `drifted_cameras`, oldest first."""
@@ -98,10 +148,13 @@ class VariantLearner:
             self._learner.count_untrained_examples()
 
     def set_focus(self, focus: TrainingFocus) -> None:
-        """Drop the labels from before a drift, which would teach what the box no longer sees."""
+        """Defer the labels from before a drift, which would teach what the box no longer sees."""
         if not self._is_enabled:
             return
         self._focus = focus
+        if self._earlier_positions and not focus.earlier_variants:
+            self._learner.defer_restored_examples(np.array(self._earlier_positions))
+            self._earlier_positions = []
         self._learner.set_input_drift(focus.drifted_cameras, focus.is_alarmed)
         for task, onset_s in enumerate(focus.onsets_s[: self._model.task_count]):
             if task in self._list_excluded_tasks():
@@ -160,6 +213,16 @@ class VariantLearner:
     def build_update(self) -> bytes | None:
         progress = self.get_progress()
         return None if progress is None else self._learner.encode_progress(progress)
+
+    def _select_candidates(self) -> Array:
+        """Return the positions of the deferred labels that only the label filter may yet reject."""
+        rows, task_count = self._learner.labels.deferred, self._model.task_count
+        onsets_s = np.array((*self._focus.onsets_s, *[-math.inf] * task_count))
+        is_candidate = rows["time_s"] > onsets_s[rows["task_index"]] - _CLOCK_ERROR_S
+        is_candidate |= np.isin(rows["variant"], self._focus.earlier_variants)
+        is_candidate &= ~np.isin(rows["task_index"], self._list_excluded_tasks())
+        positions: Array = rows["position"][is_candidate]
+        return positions
 
     def _is_weighted_by_requests(self) -> bool:
         """A drifted box's weight also depends on its steps; see `compute_score`."""
