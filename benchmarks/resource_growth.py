@@ -163,10 +163,7 @@ def main():
     print_table(samples, arguments.rounds)
     manifests = [event.manifest for event in read_events(directory).get_first_manifests().values()]
     variants = {
-        (item.variant, item.created_version)
-        for entry in manifests
-        for item in entry.variants
-        if item.checkpoint_of is None
+        (item.variant, item.created_version) for entry in manifests for item in entry.variants
     }
     print(f"{len(variants)} variants were created, and {len(manifests[-1].variants)} remain")
     sys.exit(process.returncode)

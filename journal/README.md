@@ -9,7 +9,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | --- | --- |
 | A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
 | A user's PyTorch model is served as it computes each row alone, in INT8 where that pays | [Certified graphs](certified-graphs.md), [the runtime](model-runtime.md), [INT8](int8-by-default.md) |
-| A drift gets its own variant, and an early commit | [Variants](variants.md), [checkpoints](variant-checkpoints.md), [early commits](early-commits.md) |
+| A drift gets its own variant, and an early commit | [Variants](variants.md), [grouping](variant-grouping.md), [influence](bounded-influence.md), [early commits](early-commits.md) |
 | A camera's inputs find its drift and its variant, and boxes learn it without labels | [Signatures](input-signatures.md), [alignment](alignment.md), [augmentation](augmentation.md) |
 | A label names its frame by a token that is never issued twice | [Label tokens](label-tokens.md), [stored frames](stored-frames.md) |
 | Only a counted update uses up a label | [Label use](label-use.md) |
@@ -66,7 +66,8 @@ Every entry follows, by subject.
 - [Inputs raise the alarm and choose the variant](input-signatures.md)
 - [Variants inside a version](variants.md)
 - [Which rules of variants to keep](variant-rules.md)
-- [Returning a variant to its checkpoint](variant-checkpoints.md)
+- [Bounding one box's influence on a variant](bounded-influence.md)
+- [Grouping boxes by drift](variant-grouping.md)
 - [The task weight controller](controller.md)
 - [Quantised updates and deltas](update-codec.md)
 

@@ -9,7 +9,7 @@ other went from 4% to 32% wrong.
 
 **Fix.** An alarmed group leaves a private variant unless it is all of that variant's boxes. It has at most two
 founders, so the new variant is private too. An existing test asserted the old rule, and changed with it. Isolating
-a founder whose update disagrees with the others' [failed](bug-one-drift-split-into-private-variants.md).
+a founder whose update disagrees with the others' [failed](variant-grouping.md#a-faulty-founder).
 
 **Cost.** More private variants; a larger group still takes their numbers.
 

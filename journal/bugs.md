@@ -91,7 +91,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A failed fork stopped a serving box](bug-failed-fork.md)
 - [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
 - [A model factory that raised did not stop the box](bug-failing-factory.md)
-- [With no free number, a mislabelling box counted in a shared variant (partly open)](bug-faulty-box-with-no-free-variant.md)
 - [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
 - [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
 - [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
@@ -188,7 +187,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
 - [After the replicas restarted, one box's alarm started early commits](bug-one-alarm-after-restart.md)
 - [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
-- [Healthy boxes with one drift were split into private variants](bug-one-drift-split-into-private-variants.md)
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
@@ -214,7 +212,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
 - [A box refused every request while it measured another precision](bug-precision-change-refuses.md)
 - [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
-- [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
@@ -274,7 +271,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A restore revived a replaced viewer credential](bug-restore-viewer-credential.md)
 - [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
-- [Boxes that returned to one variant evicted the other unused variants (partly open)](bug-returning-boxes-evict-variants.md)
 - [`fleet_boxes` counted revoked boxes as silent](bug-revoked-box-counted-as-silent.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [A label with a class name got 400 after a rollback to numbered classes](bug-rollback-forgets-class-names.md)
@@ -282,7 +278,6 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
-- [A rolling restart split a variant of three boxes (partly open)](bug-rolling-restart-splits-variant.md)
 - [`rotate authority` omitted the boxes from `enroll --output-dir`](bug-rotation-omits-output-directories.md)
 - [A round closed as soon as a quorum returned, while the boxes were retrying](bug-round-closes-as-quorum-returns.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)

@@ -133,8 +133,8 @@ def run_rounds(case):
             base, {key: inspect_update(MODEL, updates[key]) for key in updates}
         )
         totals = {
-            number: sum_updates(MODEL, [(updates[k], c) for k, c in target.coefficients.items()])
-            for number, target in plan.targets.items()
+            number: sum_updates(MODEL, [(updates[k], c) for k, c in terms.items()])
+            for number, terms in plan.list_sums().items()
         }
         result = closer.finish_round(base, plan, totals)
         weights = {key: MODEL.deserialize(item.model_bytes) for key, item in result.models.items()}

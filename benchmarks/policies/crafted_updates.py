@@ -2,8 +2,7 @@
 
     python benchmarks/policies/crafted_updates.py biased --seed 21
 
-Every box meets one drift at 60 s, and the fault starts at 420 s. With --no-checkpoints, no variant
-keeps a checkpoint.
+Every box meets one drift at 60 s, and the fault starts at 420 s.
 """
 
 import argparse
@@ -27,7 +26,6 @@ from mirabel.learning.exchange.updates import decode_update, encode_update
 from mirabel.learning.model.heads import HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.variants import checkpoints
 
 DURATION_S, DRIFT_START_S, FAULT_START_S = 1080, 60, 420
 TASK_INDEX = 0  # the one that drifts in `stadium_exit`
@@ -35,6 +33,7 @@ TASK_INDEX = 0  # the one that drifts in `stadium_exit`
 FACTORS = {
     "biased": (0, 10),
     "short_biased": (0, 1),
+    "hidden_biased": (1, 0.2),  # its effect is just under the limit
     "reversed": (-10, 0),
     "short_reversed": (-1.5, 0),
 }
@@ -54,8 +53,8 @@ def main() -> None:
     parser.add_argument("fault", choices=["none", "mislabel", *FACTORS])
     parser.add_argument("--boxes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=21)
+    parser.add_argument("--start-s", type=int, default=FAULT_START_S, help="0 makes it a founder")
     parser.add_argument("--no-surge", action="store_true", help="leaves few labels")
-    parser.add_argument("--no-checkpoints", action="store_true")
     arguments = parser.parse_args()
     scenario = load_scenario("stadium_exit")
     surge, drift = (
@@ -65,15 +64,13 @@ def main() -> None:
     events = [drift] if arguments.no_surge else [drift, replace(surge, rate_per_s=100)]
     if arguments.fault != "none":
         fault = BadUpdate(
-            start_s=FAULT_START_S,
-            duration_s=DURATION_S - FAULT_START_S,
+            start_s=arguments.start_s,
+            duration_s=DURATION_S - arguments.start_s,
             boxes=(0, 1 / arguments.boxes),
             mode="mislabel" if arguments.fault == "mislabel" else "scaled",
         )
         events.append(fault)
     updates.scale_update = functools.partial(craft_update, arguments.fault)
-    if arguments.no_checkpoints:
-        checkpoints._find_number = lambda *_: None
     scenario = replace(
         scenario,
         duration_s=DURATION_S,

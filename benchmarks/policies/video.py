@@ -128,12 +128,11 @@ def close_round(closer: RoundCloser, base: BaseVersion, payloads: dict[str, byte
     summaries = {box_id: inspect_update(MODEL, item) for box_id, item in payloads.items()}
     plan = closer.plan_round(base, summaries)
     totals = {
-        variant: sum_updates(MODEL, [(payloads[key], c) for key, c in target.coefficients.items()])
-        for variant, target in plan.targets.items()
+        variant: sum_updates(MODEL, [(payloads[key], c) for key, c in terms.items()])
+        for variant, terms in plan.list_sums().items()
     }
     result = closer.finish_round(base, plan, totals)
     weights = {key: MODEL.deserialize(item.model_bytes) for key, item in result.models.items()}
-    weights |= {key: base.weights[source] for key, source in result.copies.items()}
     return BaseVersion(base.version + bool(weights), result.table, {**base.weights, **weights})
 
 

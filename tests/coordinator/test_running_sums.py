@@ -59,10 +59,10 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number
         return aggregator.sum_updates(Architecture(), items)
 
     read_count = 0
-    for target in aggregator.plan_round(base, summaries).targets.values():
+    for coefficients in aggregator.plan_round(base, summaries).list_sums().values():
         terms = [
             SumTerm(key, digests[key], value)
-            for key, value in target.coefficients.items()
+            for key, value in coefficients.items()
             if key in requested_ids
         ]
         partial_sum, remaining = aggregator.reduce_terms(round_number, terms) or (
@@ -144,7 +144,7 @@ def test_an_update_of_only_statistics_does_not_drown_the_others_in_rounding_erro
     np.testing.assert_allclose(total, deltas.sum(axis=0), atol=1e-5)
 
 
-def test_each_variant_has_a_sum_of_its_own(tmp_path):
+def test_each_shard_of_a_large_variant_has_a_sum_of_its_own(tmp_path):
     random = np.random.default_rng(5)
-    payloads = {f"box-{index}": create_update(random, variant=index % 2) for index in range(20)}
+    payloads = {f"box-{index}": create_update(random, variant=index % 2) for index in range(90)}
     assert count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == 0

@@ -16,11 +16,9 @@ from tests.box.training.test_trainer import (  # noqa: F401
     list_model_copies,
     trainer,
 )
-from tests.learning.test_closing import CLOSER, create_base, create_members, create_updates
 from tests.learning.test_codec import REFERENCE_SPEC
 from tests.scheduling.test_core import SURGE
 from tests.support.known_issues import mark_known_issue
-from tests.support.learning import close_round
 from tests.support.scheduling import draw_arrivals, simulate_box
 
 
@@ -62,9 +60,3 @@ async def test_box_with_no_clean_camera_downloads_only_its_variants_deltas(box, 
     fleet.commit_version({0: 0})
     await box.wait_for_version(4, variant=2)
     assert count_downloads(fleet) == (2, 0)
-
-
-@mark_known_issue("with no free number, a group of under three boxes is rejected")
-def test_two_boxes_with_a_second_drift_count_although_every_number_is_in_use():
-    payloads = create_members((7, 6, 5, 4)) | create_updates("rain", 2, 1, score=20)
-    assert close_round(CLOSER, create_base({}, {}, {}, {}), payloads).rejected == {}

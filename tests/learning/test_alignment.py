@@ -55,8 +55,8 @@ class Fleet:
         summaries = {key: inspect_update(self.model, item) for key, item in updates.items() if item}
         plan = self.closer.plan_round(self.base, summaries)
         totals = {
-            number: sum_updates(self.model, [(updates[k], c) for k, c in item.coefficients.items()])
-            for number, item in plan.targets.items()
+            number: sum_updates(self.model, [(updates[k], c) for k, c in terms.items()])
+            for number, terms in plan.list_sums().items()
         }
         result = self.closer.finish_round(self.base, plan, totals)
         new = {key: self.model.deserialize(item.model_bytes) for key, item in result.models.items()}

@@ -15,14 +15,16 @@ from mirabel.learning.exchange.sketches import (
 )
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
+    decode_update,
     encode_update,
     inspect_update,
     replace_record,
 )
-from mirabel.learning.exchange.variants import Variant, VariantTable
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.variants.clustering import cluster_sketches
+from mirabel.learning.variants.grouping import cluster_sketches
+from mirabel.learning.variants.lifecycle import ASSIGNED_BOX_COUNT_MAX, record_rejections
 from tests.support.learning import (
     advance_version,
     close_round,
@@ -59,6 +61,13 @@ def create_base(*variants):
         )
     )
     return BaseVersion(9, table, dict.fromkeys(range(len(variants) + 1), WEIGHTS))
+
+
+def create_full_base(*variants, serving_counts=()):
+    """As `create_base`, and 50 boxes serve each of the remaining numbers."""
+    numbers = range(len(variants) + 1, VARIANT_COUNT_MAX + 1)
+    counts = dict.fromkeys(numbers, 50) | dict(serving_counts)
+    return create_base(*variants, *[{}] * len(numbers))._replace(serving_counts=counts)
 
 
 def test_sketches_preserve_cosines():
@@ -168,7 +177,7 @@ def create_members(counts):
 
 
 def test_with_every_number_in_use_only_a_larger_group_evicts():
-    base, members = create_base({}, {}, {}, {}), create_members((7, 6, 5, 4))
+    base, members = create_full_base({}, {}, {}, {}), create_members((7, 6, 5, 4))
     small = close_round(CLOSER, base, members | create_updates("rain", 4, score=20))
     assert small.rejected == {f"rain{index}": "no_free_variant" for index in range(4)}
     large = close_round(CLOSER, base, members | create_updates("rain", 5, score=20))
@@ -178,7 +187,7 @@ def test_with_every_number_in_use_only_a_larger_group_evicts():
 
 
 def test_a_variant_is_in_use_while_boxes_serve_it_even_if_they_upload_nothing():
-    base = create_base({}, {}, {}, {})._replace(serving_counts={1: 900, 2: 3, 3: 40, 4: 4})
+    base = create_full_base({}, {}, {}, {}, serving_counts={1: 900, 2: 3, 3: 40, 4: 4})
     members = create_members((0, 1, 0, 0))
     small = close_round(CLOSER, base, members | create_updates("rain", 3, score=20))
     assert small.rejected["rain0"] == "no_free_variant"
@@ -197,7 +206,7 @@ def test_a_round_with_more_drifts_than_numbers_is_decided(first):
     payloads = create_members((0, 1, 1, 1))
     for name in ("rain", "snow", "fog", "dusk", "dirt"):
         payloads |= create_updates(name, 3, score=20)
-    result = close_round(CLOSER, create_base(first, {}, {}, {}), payloads)
+    result = close_round(CLOSER, create_full_base(first, {}, {}, {}), payloads)
     assert len(result.models) == 4 - len(first)
     assert set(result.rejected.values()) == {"no_free_variant", "variant_evicted"}
 
@@ -388,7 +397,7 @@ def test_one_member_adds_no_task_to_a_variant_and_at_most_its_share_to_the_error
     }
     changes = {"drift_scores": (0, 7, 0), "wrong_counts": (5000, 0, 0)}
     payloads["rain0"] = replace_record(payloads["rain0"], **changes)
-    variant, _ = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads).table.variants
+    (variant,) = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads).table.variants
     assert (variant.task_indices, variant.error_rates) == ((2,), (0.05, 0, 0))
 
 
@@ -448,7 +457,7 @@ def test_a_new_variant_whose_step_is_refused_is_not_in_the_table():
 def test_boxes_that_leave_an_evicted_variant_do_not_count_in_its_successor():
     payloads = create_members((0, 9, 9, 9)) | create_updates("snow", 5, score=20)
     payloads |= create_updates("rain", 3, 1, score=20)
-    result = close_round(CLOSER, create_base({}, {}, {}, {}), payloads)
+    result = close_round(CLOSER, create_full_base({}, {}, {}, {}), payloads)
     assert (result.counted["snow0"].variant, result.rejected["rain0"]) == (1, "no_free_variant")
 
 
@@ -522,35 +531,77 @@ def test_it_takes_two_boxes_to_add_a_task_to_a_shared_variant(count, expected):
     assert result.table.variants[0].task_indices == expected
 
 
-@pytest.mark.parametrize(
-    ("changes", "is_forked"),
-    [
-        ({"serving_counts": {1: 2}, "skipped_round_count": 2}, True),
-        ({"version": 11}, True),
-        ({"skipped_round_count": 2}, True),
-        ({"version": 10}, False),
-    ],
-    ids=["others_left", "others_never_upload", "and_nothing_commits", "others_missed_two_rounds"],
-)
-def test_the_last_boxes_of_a_public_variant_continue_it_in_private(changes, is_forked):
-    base = create_base({"task_indices": (1,), "contributor_count": 30})
-    base = base._replace(serving_counts={1: 3})._replace(**changes)
+@pytest.mark.parametrize("serving_count", [2, 3, 30])
+def test_the_last_boxes_of_a_public_variant_continue_it_in_private_until_a_third_returns(
+    serving_count,
+):
+    base, rejected_versions = create_base({"task_indices": (1,), "contributor_count": 3}), {}
+    base = base._replace(serving_counts={1: serving_count}, rejected_versions=rejected_versions)
+    for _ in range(3):  # an absence of three rounds splits nothing
+        result = close_round(CLOSER, base, create_updates("pair", 2, 1))
+        record_rejections(rejected_versions, base.version, result.rejected)
+        assert result.skip_reason == "too_few_contributors"
     result = close_round(CLOSER, base, create_updates("pair", 2, 1))
-    assert result.skip_reason == (None if is_forked else "too_few_contributors")
-    if is_forked:
-        public, private = result.table.variants
-        assert (result.models.keys(), result.models[2].parent) == ({2}, 1)
-        assert (private.private_box_ids, private.task_indices) == ({"pair0", "pair1"}, (1,))
-        # Otherwise they would return to it as the variant of more boxes.
-        assert public.contributor_count < private.contributor_count
+    public, private = result.table.variants
+    assert (result.models.keys(), result.models[2].parent) == ({2}, 1)
+    assert (private.private_box_ids, private.task_indices) == ({"pair0", "pair1"}, (1,))
+    # Otherwise they would return to it as the variant of more boxes.
+    assert public.contributor_count < private.contributor_count
+    payloads = create_updates("pair", 3, 1) | create_updates("pair", 2, 2)
+    result = close_round(CLOSER, advance_version(base, result), payloads)
+    assert [item.variant for item in result.counted.values()] == [1, 1, 1]
+    assert (result.models[1].parent, result.table.variants[0].private_box_ids) == (1, None)
+    assert create_pointer(result.table, 11, "pair0").resolve_variant(2, 10) == 1
 
 
-@pytest.mark.parametrize("changes", [{}, {"version": 10}, {"skipped_round_count": 1}])
-def test_a_box_that_is_absent_for_up_to_two_rounds_does_not_split_its_variant(changes):
-    base = create_base({"contributor_count": 3})
-    base = base._replace(serving_counts={1: 2}, **changes)
-    result = close_round(CLOSER, base, create_updates("pair", 2, 1))
-    assert result.skip_reason == "too_few_contributors"
+def test_continuation_of_an_evicted_variant_does_not_join_its_successor():
+    continuation = {"private_box_ids": frozenset({"last0"}), "origin": 1}
+    payloads = create_updates("last", 1, 2) | create_updates("rain", 3, 1)
+    assert (
+        close_round(CLOSER, create_base({}, continuation), payloads).counted["last0"].variant == 2
+    )
+
+
+def test_second_box_that_returns_to_a_drift_alone_learns():
+    base = create_base({}, {}, {}, {"private_box_ids": frozenset({"first"})})
+    base = base._replace(serving_counts={1: 1, 4: 1})
+    assert close_round(CLOSER, base, create_updates("second", 1, 1)).rejected == {}
+
+
+def test_faulty_box_is_not_among_the_founders_of_a_variant():
+    payloads = create_updates("rain", 6, score=20) | create_updates("faulty", 1, score=20)
+    counted = close_round(CLOSER, create_base(), payloads).counted
+    assert counted["faulty0"].variant != counted["rain0"].variant
+
+
+def test_six_boxes_with_one_drift_and_different_class_mixes_form_one_group():
+    class_vectors = draw_vectors(1, 5, 0, SKETCH_BYTES)
+    for seed in range(50):
+        rows = (np.random.default_rng(seed).dirichlet([1] * 5, 6) - 0.16) @ class_vectors
+        rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+        assert len(cluster_sketches(rows, np.arange(len(rows)))) == 1
+
+
+def test_the_table_names_a_bounded_number_of_founders():
+    payloads = create_updates("rain", ASSIGNED_BOX_COUNT_MAX + 20, score=20)
+    (variant,) = close_round(CLOSER, create_base(), payloads).table.variants
+    assert len(variant.assigned_box_ids) == ASSIGNED_BOX_COUNT_MAX < variant.contributor_count
+
+
+@pytest.mark.parametrize("count", [2, 3, 12, 60])
+def test_an_update_of_usual_length_that_moves_the_answers_far_loses_its_weight(count):
+    payloads = create_updates("rain", count, score=20)
+    assert {x.note for x in close_round(CLOSER, create_base(), payloads).counted.values()} <= {
+        None,
+        "isolated",
+    }
+    record, delta = decode_update(MODEL, payloads["rain0"])
+    crafted = delta / 2
+    MODEL.view_parameters(crafted)["heads.weight"][:, 0] += np.linalg.norm(delta) / 4
+    payloads["rain0"] = encode_update(MODEL, record, crafted)
+    counted = close_round(CLOSER, create_base(), payloads).counted
+    assert sum(item.weight for item in counted.values()) == pytest.approx(1)
+    assert counted["rain0"].note == "influence_capped"
 
 
 def test_the_last_box_of_a_variant_learns_after_a_commit_of_its_zero_update():
@@ -562,18 +613,9 @@ def test_the_last_box_of_a_variant_learns_after_a_commit_of_its_zero_update():
 
 
 def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():
-    base = create_base({}, {}, {}, {})._replace(serving_counts={1: 2, 2: 5, 3: 5, 4: 5})
+    base = create_full_base({}, serving_counts={1: 2})
     result = close_round(CLOSER, base, create_updates("pair", 2, 1))
     assert set(result.rejected.values()) == {"no_free_variant"}
-
-
-@pytest.mark.parametrize("private_box_ids", [None, frozenset({"first"})])
-@pytest.mark.parametrize("count", [1, 2])
-def test_boxes_that_return_to_a_variant_one_by_one_evict_at_most_one_other(private_box_ids, count):
-    base = create_base({}, {}, {}, {"private_box_ids": private_box_ids})
-    base = base._replace(serving_counts={1: 1, 4: 1})
-    result = close_round(CLOSER, base, create_updates("next", count, 1))
-    assert result.skip_reason == ("no_free_variant" if private_box_ids else None)
 
 
 @pytest.mark.parametrize("healthy_count", [1, 0])
@@ -588,7 +630,7 @@ def test_a_box_that_alarms_leaves_the_private_variant_to_the_other_box(healthy_c
 
 def test_with_no_free_number_a_box_that_alarms_does_not_count_in_its_shared_variant():
     payloads = create_members((3, 3, 3, 3)) | create_updates("faulty", 1, 1, score=20)
-    result = close_round(CLOSER, create_base({}, {}, {}, {}), payloads)
+    result = close_round(CLOSER, create_full_base({}, {}, {}, {}), payloads)
     assert result.rejected == {"faulty0": "no_free_variant"}
 
 
@@ -607,3 +649,8 @@ def test_round_with_only_zero_updates_is_skipped():
     assert result.rejected == dict.fromkeys(payloads, "round_skipped")
     others = create_updates("quiet", 3, 1)
     assert close_round(CLOSER, create_base({}), payloads | others).rejected == {}
+
+
+def test_two_boxes_with_a_second_drift_count_beside_four_variants_in_use():
+    payloads = create_members((3, 3, 3, 3)) | create_updates("snow", 2, 1, score=20)
+    assert close_round(CLOSER, create_base({}, {}, {}, {}), payloads).rejected == {}

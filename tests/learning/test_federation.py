@@ -100,7 +100,7 @@ def test_rounds_restore_accuracy_after_a_drift(has_variants):
     for _ in range(3):
         fleet.run_round([1, 1, 1, 0, 0, 0])
     assert fleet.measure_error(0, 1) < 0.15
-    assert sum(item.checkpoint is None for item in fleet.base.table.variants) == has_variants
+    assert len(fleet.base.table.variants) == has_variants
 
 
 def test_boxes_follow_their_drifts_from_variant_to_variant_and_back():
@@ -139,13 +139,17 @@ def favour_first_class(payload):
     ids=["biased", "reversed"],
 )
 @pytest.mark.parametrize("box_count", [3, 4])
-def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant_for_long(alter_update, box_count):
+@pytest.mark.parametrize("first_round", [0, 2])
+def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant(
+    alter_update, box_count, first_round
+):
     fleet, errors = Fleet(box_count, label_noise=0.05), []  # with no wrong answer, it sends zeros
-    honest_indices = range(1, box_count)
     for index in range(10):
-        fleet.run_round([1] * box_count, alter_update=alter_update if index >= 2 else None)
-        errors.append(max(fleet.measure_error(box_index, 1) for box_index in honest_indices))
+        fleet.run_round(
+            [1] * box_count, alter_update=alter_update if index >= first_round else None
+        )
+        errors.append(max(fleet.measure_error(box_index, 1) for box_index in range(1, box_count)))
+    assert max(errors[1:]) < 0.15
     assert sum(error > errors[1] + 0.05 for error in errors[2:]) <= 3
     assert errors[-1] < errors[1] + 0.05
-    (variant,) = set(map(fleet.get_variant, honest_indices))
-    assert variant == 1 if box_count == 4 else variant > 1  # two boxes continue in private
+    assert {fleet.get_variant(index) for index in range(1, box_count)} == {1}

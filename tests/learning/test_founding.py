@@ -63,11 +63,11 @@ def test_single_late_labels_wait_until_three_boxes_have_one(has_variant):
     base = create_signed_base(*[{"signature": create_signature(NIGHT)}] * has_variant)
     options = {"is_late": True, "example_counts": (0, 1, 0), "wrong_counts": (0, 1, 0)}
     arguments = (NIGHT, int(has_variant), 0 if has_variant else 20, 1)
-    base = base._replace(skipped_round_count=9)
+    base = base._replace(rejected_versions={"late0_0": (9, 9, 9)})
     result = close_round(CLOSER, base, create_signed_updates("late", 2, *arguments, **options))
     assert result.skip_reason == "too_few_contributors"
     result = close_round(CLOSER, base, create_signed_updates("late", 3, *arguments, **options))
-    (variant,) = (item for item in result.table.variants if item.checkpoint is None)
+    (variant,) = result.table.variants
     assert (variant.contributor_count, variant.private_box_ids) == (3, None)
     assert not any(variant.error_rates)
 
@@ -93,4 +93,6 @@ def test_fifth_variant_evicts_none_and_is_hidden_from_boxes_of_0_4_0():
     assert [item.variant for item in pointer.variants] == [1, 2, 3, 4]
     assert list(pointer.models) == [0, 1, 2, 3, 4, 5]
     result = close_round(CLOSER, base, create_updates("old", 3, score=20))
-    assert result.skip_reason == "no_free_variant"
+    assert len(result.counted) == 3
+    base = base._replace(serving_counts={1: 9, 2: 9, 4: 9})  # they can download an unused one
+    assert close_round(CLOSER, base, create_updates("old", 3, score=20)).models.keys() == {3}

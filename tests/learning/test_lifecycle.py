@@ -12,7 +12,6 @@ from mirabel.coordinator.protocol.publishing import add_canary
 from mirabel.learning.exchange.sketches import SKETCH_BYTES, encode_sketch
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
-    COMMON_VARIANT_COUNT,
     STABLE,
     VARIANT_COUNT_MAX,
     GateReference,
@@ -39,8 +38,7 @@ def create_summary(variant, drift, score, is_signed):
 
 
 class Lifecycle(RuleBasedStateMachine):
-    # Updates with no signature can take only the numbers that 0.4.0 knows.
-    is_signed, number_max = False, COMMON_VARIANT_COUNT
+    is_signed = False
 
     def __init__(self):
         super().__init__()
@@ -63,32 +61,29 @@ class Lifecycle(RuleBasedStateMachine):
         refused=strategies.sets(strategies.integers(0, VARIANT_COUNT_MAX), max_size=1),
     )
     def close_round(self, groups, zero_ids, refused):
-        count = self.number_max + 1
+        count = VARIANT_COUNT_MAX + 1
         items = [
             create_summary(variant % count, drift, score, self.is_signed)
             for size, variant, drift, score in groups
             for _ in range(size)
         ]
         summaries = dict(zip(BOX_IDS, items, strict=False))
-        updates = RoundUpdates(summaries, summaries.keys() - zero_ids)
-        routes, rejected, _ = route_updates(self.table, self.version + 1, updates, can_fork=True)
+        # The first boxes have waited long enough to continue a public variant in private.
+        rejections = dict.fromkeys(BOX_IDS[:4], (self.version,) * 3)
+        updates = RoundUpdates(summaries, summaries.keys() - zero_ids, False, {}, rejections)
+        routes, rejected = route_updates(self.table, self.version + 1, updates, can_fork=True)
 
         routed = [box_id for route in routes.values() for box_id in route.box_ids]
         assert Counter([*routed, *rejected]) == Counter(summaries.keys())
+        origins = {item.variant: item.origin for item in self.table.variants}
         for route in routes.values():
-            assert {summaries[key].record.variant for key in route.box_ids} == {route.parent}
+            for number in {summaries[key].record.variant for key in route.box_ids}:
+                assert route.parent in (number, origins.get(number))
         canaries = {item.variant for item in self.table.variants if item.canary_tag}
         assert canaries.isdisjoint({*routes, *(route.parent for route in routes.values())})
         used = {summary.record.variant for summary in summaries.values()}
         unused = set(range(1, count)) - {*routes, *canaries, *used}
-        records = [summaries[key].record for key in rejected if rejected[key] == "no_free_variant"]
-        if records and unused:
-            # Only a public variant's last boxes, which evict no public one beside a private one.
-            public = {item.variant for item in self.table.variants if item.private_box_ids is None}
-            box_counts = Counter(record.variant for record in records)
-            assert {*unused, *box_counts} <= public < {item.variant for item in self.table.variants}
-            assert max(box_counts.values()) < 3
-            assert (20,) not in {record.drift_scores for record in records}
+        assert not (unused and "no_free_variant" in rejected.values())
 
         routes = {number: route for number, route in routes.items() if number not in refused}
         previous_numbers = {item.variant for item in self.table.variants}
@@ -126,7 +121,7 @@ class Lifecycle(RuleBasedStateMachine):
 
 
 class SignedLifecycle(Lifecycle):
-    is_signed, number_max = True, VARIANT_COUNT_MAX
+    is_signed = True
 
     @rule(sizes=strategies.lists(strategies.integers(1, 3), min_size=6, max_size=10))
     def found_many_variants(self, sizes):

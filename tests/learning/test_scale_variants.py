@@ -2,11 +2,11 @@
 
 import math
 
-import numpy as np
 import pytest
 
+from mirabel.learning.aggregation.aggregation import sum_updates
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
-from mirabel.learning.exchange.updates import decode_update, inspect_update, replace_record
+from mirabel.learning.exchange.updates import inspect_update, replace_record
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
@@ -36,10 +36,12 @@ def test_a_variant_learns_only_the_drifted_camera_and_needs_no_pass_over_the_gat
     closer = RoundCloser(model, SCALES_POLICY, create_frames(100, 9))
     base = BaseVersion(1, closer.create_table(weights), {0: weights})
     monkeypatch.setattr(model, "prepare", lambda *_: pytest.fail("the gate's data was run"))
-    total = np.mean([decode_update(model, item)[1] for item in payloads.values()], axis=0)
-    [variant] = closer.finish_round(
-        base, closer.plan_round(base, summaries), {1: total}
-    ).table.variants
+    plan = closer.plan_round(base, summaries)
+    totals = {
+        number: sum_updates(model, [(payloads[key], c) for key, c in terms.items()])
+        for number, terms in plan.list_sums().items()
+    }
+    [variant] = closer.finish_round(base, plan, totals).table.variants
     assert (variant.task_indices, variant.private_box_ids) == ((0,), None)
 
 

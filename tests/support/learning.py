@@ -62,8 +62,8 @@ def close_round(closer, base, payloads):
     summaries = {box_id: inspect_update(model, item) for box_id, item in payloads.items()}
     plan = closer.plan_round(base, summaries)
     totals = {
-        variant: sum_updates(model, [(payloads[key], c) for key, c in target.coefficients.items()])
-        for variant, target in plan.targets.items()
+        variant: sum_updates(model, [(payloads[key], c) for key, c in terms.items()])
+        for variant, terms in plan.list_sums().items()
     }
     result = closer.finish_round(base, plan, totals)
     assert sorted([*result.counted, *result.rejected]) == sorted(payloads)
@@ -75,7 +75,6 @@ def advance_version(base, result):
     if result.skip_reason is not None:
         return base
     model, weights = load_small_model(), dict(base.weights)
-    weights |= {variant: base.weights[source] for variant, source in result.copies.items()}
     for variant, (model_bytes, delta_bytes, parent) in result.models.items():
         if delta_bytes is not None:
             parent_bytes = model.serialize(base.weights[parent])

@@ -39,11 +39,7 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
         version, base = exports.get(manifest["version"]), exports.get(manifest["base_version"])
         if not (manifest["updates"] and version and base):
             continue
-        previous = history.get_manifests().get(number - 1, {"variants": ()})["variants"]
-        sources = {item["variant"]: item.get("checkpoint_of") for item in previous}
-        if dropped := {
-            key for key in {*base.variants} - {*version.variants} if not sources.get(key)
-        }:
+        if dropped := set(base.variants) - set(version.variants):
             result.add_violation("P2 variant_dropped", f"round {number}: {dropped}")
         for variant, export in version.list_models().items():
             text = f"round {number}, variant {variant}"
@@ -51,12 +47,8 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
             record = index_variants(manifest).get(variant, {})
             is_new = record.get("created_version") == manifest["version"]
             parents = list(base.list_models().values()) if is_new else [base.get_model(variant)]
-            checkpoints = [base.get_model(key) for key in sources if sources[key] == variant]
-            if source := record.get("checkpoint_of"):
-                parents, is_new = [base.get_model(source), base.get_model(variant)], False
-            parents += checkpoints
             if not updates:
-                if is_new or export.digest not in (item.digest for item in parents if item):
+                if is_new or not parents[0] or parents[0].digest != export.digest:
                     result.add_violation("P4 changed_without_update", text)
                 continue
             if record.get("canary_tag"):

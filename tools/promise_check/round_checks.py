@@ -150,8 +150,6 @@ def list_valid_rejections(history: History, manifest: Manifest, base: Export | N
         if reason == "too_few_contributors":
             own_count = sum(variants.get(peer) == variant for peer in peers)
             is_valid = is_unchanged and own_count < PUBLIC_CONTRIBUTOR_COUNT_MIN
-        elif reason == "variant_restored":
-            is_valid = variant != 0
         elif reason == "variant_evicted":
             is_valid = variant in created
         elif (manifest["round"], box_id) in history.drift_claims:

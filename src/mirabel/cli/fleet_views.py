@@ -86,8 +86,7 @@ def _summarize_replica(url: str, status: ReplicaStatus | Exception) -> ReplicaSu
 
 def format_fleet_state(state: FleetState) -> str:
     progress = "is frozen" if state.frozen else f"closes in {max(state.remaining_s, 0):.0f} s"
-    offers = (item for item in state.model.variants if item.checkpoint_of is None)
-    numbers = [f"{item.variant}{' (canary)' * item.canary}" for item in offers]
+    numbers = [f"{item.variant}{' (canary)' * item.canary}" for item in state.model.variants]
     variants = f", with variant{'s' * (len(numbers) > 1)} {', '.join(numbers)}" if numbers else ""
     return f"Version {state.model.version} is current{variants}. Round {state.round} {progress}."
 

@@ -30,7 +30,6 @@ class VariantRecord(Message, frozen=True, kw_only=True):
     model_digest: str
     canary_tag: str | None = None  # KEY=VALUE
     gate_accuracies: dict[str, float] | None = None  # of a canary, in the round that publishes it
-    checkpoint_of: int | None = None  # the variant whose best earlier model this is
 
 
 class Manifest(Message, frozen=True, kw_only=True):

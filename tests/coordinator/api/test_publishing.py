@@ -290,21 +290,33 @@ async def test_skipped_rounds_end_when_a_variant_s_last_contributor_gets_its_own
         await read_directive(replica, box_id)
     await commit_updates(replica, dict.fromkeys("abc", payload))
     payload = replace_record(payload, variant=1, drift_scores=())
-    manifests = [await commit_updates(replica, {"a": payload}) for _ in range(3)]
-    assert [[item.variant for item in manifest.updates] for manifest in manifests] == [[], [], [2]]
+    manifests = [await commit_updates(replica, {"a": payload}) for _ in range(4)]
+    assert [[item.variant for item in manifest.updates] for manifest in manifests] == [
+        [],
+        [],
+        [],
+        [2],
+    ]
 
 
 @pytest.mark.parametrize(
     ("uploader_ids", "expected_variants"),
     [
         (["bc", "ac", "ab", "abc"], [1, 1, 1]),
+        (["bc", "bc", "bc", "abc"], [1, 1, 1]),
         (["", "", "bc", "abc"], [1, 1, 1]),
         (["bc", "bc", "abc", "bc", "ac", "ab", "abc"], [1, 1, 1]),
-        (["a", "", "a", "", "a"], [2]),
+        (["a", "", "a", "", "a", "a"], [2]),
     ],
-    ids=["rolling_restart", "idle_rounds", "rejections_before_a_step", "sparse_last_box"],
+    ids=[
+        "rolling_restart",
+        "long_absence",
+        "idle_rounds",
+        "rejections_before_a_step",
+        "sparse_last_box",
+    ],
 )
-async def test_a_variant_forks_only_at_a_box_s_third_update_with_no_step(
+async def test_a_variant_forks_only_at_a_box_s_fourth_update_with_no_step(
     replica, uploader_ids, expected_variants
 ):
     await asyncio.to_thread(replica.operator.set_small_steps, False)
@@ -317,7 +329,7 @@ async def test_a_variant_forks_only_at_a_box_s_third_update_with_no_step(
         await commit_updates(replica, dict.fromkeys(box_ids, payload)) for box_ids in uploader_ids
     ]
     variants = [item for manifest in earlier for item in manifest.variants]
-    assert {item.checkpoint_of or item.variant for item in variants} == {1}
+    assert {item.variant for item in variants} == {1}
     assert [item.variant for item in last.updates] == expected_variants
 
 

@@ -81,30 +81,6 @@ def test_a_wiped_box_must_have_its_receipted_update_counted(history):
 
 
 @pytest.mark.parametrize(
-    ("models", "expected"),
-    [
-        (((1, 51, None), (4, 51, 1)), {}),
-        (((1, 50, None),), {}),
-        (((1, 51, None), (4, 52, 1)), {"changed_without_update": 1}),
-        (((1, 51, None), (2, 50, None)), {"changed_without_update": 1}),
-    ],
-    ids=["new_checkpoint", "return", "unknown_checkpoint", "return_of_another_variant"],
-)
-def test_only_a_checkpoint_and_its_variant_exchange_models(history, models, expected):
-    first, second = (
-        tuple(
-            VariantRecord(
-                variant=key, created_version=2, model_digest=create_digest(seed), checkpoint_of=of
-            )
-            for key, seed, of in items
-        )
-        for items in (((1, 51, None), (4, 50, 1)), models)
-    )
-    history.add_rounds(create_manifest(1, variants=first), create_manifest(2, variants=second))
-    assert history.count_violations("P4") == expected
-
-
-@pytest.mark.parametrize(
     ("counted_variants", "canary_tag", "expected"),
     [
         ((0, 1), None, {}),

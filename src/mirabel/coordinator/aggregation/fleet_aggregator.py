@@ -177,7 +177,8 @@ class ModelAggregator:
 
     def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
         record, delta = decode_update(self.get_model(*architecture), payload)
-        group, score = self._scorer.get_group(record), self._scorer.compute_score(record)
+        group = self._scorer.get_group(entry.box_id, record)
+        score = self._scorer.compute_score(record)
         key, summary = (entry.box_id, entry.digest), _SUMMARY_DECODER.decode(entry.summary)
         norms = (summary.norm, summary.statistics_norm)
         self._running_sums.add_update(entry.round, group, key, delta, score, norms)
@@ -220,7 +221,6 @@ class ModelAggregator:
             weights,
             base.shares_small_steps,
             base.serving_counts,
-            base.skipped_round_count,
             base.rejected_versions,
         )
 

@@ -49,13 +49,13 @@ _REMARKS = {
         " Its variant is private, since fewer than three boxes shared the drift when it was "
         "created. Wrong labels or a faulty camera are one cause; a rare or ending drift is another."
     ),
+    "influence_capped": " It, or one summed with it, changed the answers far more than the others.",
     "weight_capped": " It claimed far more weight than the other boxes, and was capped.",
     "norm_clipped": " It was far longer than the other updates, and was shortened.",
     "no_compute": " Serving left it no compute for a step, so the update is zero.",
     "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
     "variant_exists": " Its drift already had a variant, in which its labels count next.",
-    "variant_restored": " Most of its variant's boxes preferred that variant's checkpoint.",
     "dominated_refused_step": " It dominated a step that the gate refused.",
 }
 

@@ -10,7 +10,6 @@ from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
-from mirabel.learning.variants.lifecycle import RejectedVersions
 
 
 class SumTerm(NamedTuple):
@@ -27,8 +26,7 @@ class RoundBase(NamedTuple):
     base_content: bytes | None = None  # the base file that `models` name
     shares_small_steps: bool | None = None  # these four are as in `BaseVersion`
     serving_counts: Mapping[int, int] = {}
-    skipped_round_count: int = 0
-    rejected_versions: RejectedVersions | None = None
+    rejected_versions: Mapping[str, tuple[int, ...]] = {}
 
 
 class Aggregator(Protocol):
@@ -87,4 +85,4 @@ class Aggregator(Protocol):
     def finish_round(
         self, base: RoundBase, plan: RoundPlan, totals: Mapping[int, Bytes]
     ) -> RoundResult:
-        """`totals` has the sum of each of `plan.targets`."""
+        """`totals` has each of `plan.list_sums()`."""

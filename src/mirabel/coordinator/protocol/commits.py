@@ -159,7 +159,6 @@ def create_version(
             variant=item.variant,
             created_version=item.created_version,
             canary_tag=item.canary_tag,
-            checkpoint_of=item.checkpoint.variant if item.checkpoint else None,
         )
         for item in details.table.variants
     )

@@ -8,14 +8,12 @@ from mirabel.coordinator.protocol.records import Tasks
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
-from mirabel.learning.variants.checkpoints import has_source
 from mirabel.learning.variants.lifecycle import advance_variants
 
 
 def restore_table(old: VariantTable, current: VariantTable, version: int) -> VariantTable:
     """Return the table of `version`, which rolls back from `current` to `old`."""
     identities = {(item.variant, item.created_version) for item in current.variants}
-    old_variants = {item.variant: item for item in old.variants}
     variants = tuple(
         replace(
             item,
@@ -27,8 +25,7 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
             ),
             trained_version=version,
             assigned_box_ids=frozenset(),
-            # A later `created_version` would link it to the variant that evicted its own.
-            checkpoint=item.checkpoint if has_source(item, old_variants) else None,
+            origin=None,  # a later `created_version` could link it to another variant
         )
         for item in old.variants
     )
@@ -48,8 +45,8 @@ def add_canary(table: VariantTable, tag: str, version: int) -> tuple[int, Varian
 
     def rank_number(number: int) -> tuple[bool, bool, int, int]:
         item = variants.get(number)
-        if item is None or item.checkpoint:
-            return True, False, int(item is not None), 0
+        if item is None:
+            return True, False, 0, 0
         return item.canary_tag is None, True, item.trained_version, item.contributor_count
 
     number = min(range(1, COMMON_VARIANT_COUNT + 1), key=rank_number)

@@ -47,7 +47,6 @@ class StoredVariant(StoredModel, frozen=True, kw_only=True):
     variant: int
     created_version: int
     canary_tag: str | None = None
-    checkpoint_of: int | None = None
 
     @property
     def pointer(self) -> VariantPointer:
@@ -57,7 +56,6 @@ class StoredVariant(StoredModel, frozen=True, kw_only=True):
             self.model.digest,
             self.delta_base_digest,
             canary=self.canary_tag is not None,
-            checkpoint_of=self.checkpoint_of,
         )
 
 
@@ -100,7 +98,6 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
                 created_version=item.created_version,
                 model_digest=item.model.digest,
                 canary_tag=item.canary_tag,
-                checkpoint_of=item.checkpoint_of,
             )
             for item in self.variants
         )
@@ -181,8 +178,3 @@ class Head(Message, frozen=True, kw_only=True):
     # Whether public models take steps of one or two boxes. Only the operator changes it.
     shares_small_steps: bool | None = None  # releases before 0.5.0 stored neither of these two
     has_earlier_small_steps: bool | None = None  # from before the setting's last change
-
-    @property
-    def skipped_round_count(self) -> int:
-        """Since the commit of `current`, or 0 if that has no details."""
-        return self.round - 1 - self.current.details.round if self.current.details else 0

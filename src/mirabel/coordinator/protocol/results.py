@@ -66,7 +66,7 @@ def _add_models(
     blobs: NewBlobs, base: StoredVersion, result: RoundResult
 ) -> dict[int, StoredModel]:
     """A model that the round left alone keeps its blobs, so that no box downloads it again."""
-    models = base.models | {key: base.models[source] for key, source in result.copies.items()}
+    models = dict(base.models)
     for variant, (model_bytes, delta_bytes, parent) in result.models.items():
         models[variant] = StoredModel(
             model=blobs.add_blob("model", model_bytes),

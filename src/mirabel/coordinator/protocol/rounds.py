@@ -86,7 +86,6 @@ class Rounds:
         base = (await self.versions.read_base(head))._replace(
             shares_small_steps=head.shares_small_steps,
             serving_counts=self.committer.count_boxes_by_variant(),
-            skipped_round_count=head.skipped_round_count,
             rejected_versions=dict(self.rejected_versions),
         )
         holders = await self.sync.list_holders(head.round)
@@ -135,16 +134,16 @@ class Rounds:
         aggregator, architecture = self.aggregator, base.details.architecture
         summaries = {box_id: entry.summary for box_id, entry in entries.items()}
         plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
-        totals = {}
-        for variant, target in plan.targets.items():
+        totals, sums = {}, plan.list_sums()
+        for key, coefficients in sums.items():
             terms = [
                 SumTerm(box_id, entries[box_id].digest, coefficient)
-                for box_id, coefficient in target.coefficients.items()
+                for box_id, coefficient in coefficients.items()
             ]
             total = await sum_uploads(self.uploads, aggregator, round_number, architecture, terms)
             if total is not None:
-                totals[variant] = total
-        if len(totals) < len(plan.targets):
+                totals[key] = total
+        if len(totals) < len(sums):
             return None
         await asyncio.to_thread(aggregator.release_presummed, round_number)
         return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)

@@ -21,7 +21,6 @@ _VARIANT_REASONS = {
     "unknown_variant",
     "no_free_variant",
     "variant_evicted",
-    "variant_restored",
     "variant_exists",
     "too_few_contributors",
     "step_failed",
@@ -47,17 +46,12 @@ def check_updates(run: RunInfo, events: EventLog) -> Finding:
 
 
 def _check_variants(manifests: Sequence[Manifest]) -> Iterator[Case]:
-    """An update counts in a variant that the version holds, and only updates change a variant.
-
-    The exception is a copy from a variant to its checkpoint, or back.
-    """
+    """An update counts in a variant that the version holds, and only updates change a variant."""
     previous_digests: dict[int, str] | None = None
-    previous_sources: dict[int, int | None] = {}
     for manifest in manifests:
         digests = {0: manifest.model_digest}
         digests |= {item.variant: item.model_digest for item in manifest.variants}
         canaries = {item.variant for item in manifest.variants if item.canary_tag}
-        sources = {item.variant: item.checkpoint_of for item in manifest.variants}
         trained = {update.variant for update in manifest.updates}
         for variant in sorted(trained - (digests.keys() - canaries)):
             yield (
@@ -67,14 +61,12 @@ def _check_variants(manifests: Sequence[Manifest]) -> Iterator[Case]:
             )
         if previous_digests is not None and manifest.status == "committed" and not manifest.reason:
             for variant in sorted(digests.keys() - trained):
-                origins = [key for key, source in previous_sources.items() if source == variant]
-                origins += [variant, sources.get(variant) or variant]
-                if digests[variant] not in map(previous_digests.get, origins):
+                if digests[variant] != previous_digests.get(variant):
                     yield (
                         "changed_without_update",
                         f"round {manifest.round} changes variant {variant} with no update",
                     )
-        previous_digests, previous_sources = digests, sources
+        previous_digests = digests
 
 
 def _check_uniqueness(manifests: Sequence[Manifest]) -> Iterator[Case]:

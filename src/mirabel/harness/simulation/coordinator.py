@@ -122,7 +122,6 @@ class SimulatedCoordinator:
         summaries = {box_id: update.summary for box_id, update in updates.items()}
         base = self._get_base()._replace(
             serving_counts=serving_counts,
-            skipped_round_count=self._head.skipped_round_count,
             rejected_versions=self._rejected_versions,
         )
         return self._closer.plan_round(base, summaries)
@@ -177,7 +176,7 @@ class SimulatedCoordinator:
         totals: dict[int, FloatArray] = {}
         for partial in sorted(sums, key=lambda partial: partial.shard_index):
             values = np.frombuffer(partial.values, np.float32)
-            totals[partial.variant] = totals.get(partial.variant, np.float32(0)) + values
+            totals[partial.key] = totals.get(partial.key, np.float32(0)) + values
         return self._closer.finish_round(self._get_base(), plan, totals)
 
     def _commit_version(self, version: StoredVersion, table: VariantTable, blobs: NewBlobs) -> None:

@@ -75,5 +75,5 @@ class BoxTraining(msgspec.Struct, frozen=True):
 
 class PartialSum(msgspec.Struct, frozen=True):
     shard_index: int
-    variant: int
+    key: int  # of `RoundPlan.list_sums`
     values: bytes  # float32

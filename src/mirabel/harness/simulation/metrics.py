@@ -148,7 +148,7 @@ def compute_round_metrics(
         len(manifest.updates),
         surging_weight / max(variant_offered.total(), 1),
         int(offered[list(surging)].sum()) / max(int(offered.sum()), 1),
-        sum(item.checkpoint_of is None for item in manifest.variants),
+        len(manifest.variants),
         end_s,
     )
 

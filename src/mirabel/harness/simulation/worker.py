@@ -51,7 +51,6 @@ def _sum_shard(
     context: SimulationContext, plan: RoundPlan, shard_index: int, boxes: list[SimulatedBox]
 ) -> Iterator[PartialSum]:
     payloads = {box.id: box.accepted_payload for box in boxes if box.accepted_payload}
-    for variant, target in plan.targets.items():
-        coefficients = target.coefficients
+    for sum_key, coefficients in plan.list_sums().items():
         if items := [(payloads[key], coefficients[key]) for key in payloads if key in coefficients]:
-            yield PartialSum(shard_index, variant, sum_updates(context.model, items).tobytes())
+            yield PartialSum(shard_index, sum_key, sum_updates(context.model, items).tobytes())

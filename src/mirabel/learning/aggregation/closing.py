@@ -1,7 +1,7 @@
 """The close of a round in two pure steps, so that the sums between them run where the bytes are.
 
 `RoundCloser.plan_round` needs only summaries. The caller then computes one `sum_updates` for each
-target variant, and `RoundCloser.finish_round` turns the totals into the next version.
+of `RoundPlan.list_sums`, and `RoundCloser.finish_round` turns the totals into the next version.
 """
 
 import logging
@@ -9,13 +9,20 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
 from mirabel.learning.aggregation.gate import ValidationGate, Verdict
 from mirabel.learning.aggregation.head_refitting import compute_head_corrections
+from mirabel.learning.aggregation.influence import (
+    assign_shards,
+    compute_shard_factors,
+    hash_to_shard,
+)
 from mirabel.learning.aggregation.weighting import (
+    NOTED_FACTOR_MAX,
     compute_model_norm,
     compute_score,
     weight_updates,
@@ -24,6 +31,7 @@ from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
     PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
+    VARIANT_COUNT_MAX,
     GateReference,
     Variant,
     VariantTable,
@@ -32,14 +40,7 @@ from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
-from mirabel.learning.variants.checkpoints import (
-    ErrorEstimate,
-    VariantStep,
-    advance_checkpoints,
-    estimate_error,
-)
 from mirabel.learning.variants.lifecycle import (
-    RejectedVersions,
     RoundUpdates,
     Route,
     Routing,
@@ -55,9 +56,8 @@ class BaseVersion(NamedTuple):
     table: VariantTable
     weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
     shares_small_steps: bool | None = None  # the fleet's stored setting; `None` uses the policy's
-    serving_counts: Mapping[int, int] = {}  # these three are as in `RoundUpdates`
-    skipped_round_count: int = 0
-    rejected_versions: RejectedVersions | None = None
+    serving_counts: Mapping[int, int] = {}  # these two are as in `RoundUpdates`
+    rejected_versions: Mapping[str, tuple[int, ...]] = {}
 
 
 class Contribution(Message, frozen=True):
@@ -75,8 +75,7 @@ class TargetPlan(Message, frozen=True):
     effective_count: float = 1.0
     dominant_box_id: str | None = None
     entry: Variant | None = None  # as in `Route`
-    parent_error: ErrorEstimate | None = None  # these two are as in `VariantStep`
-    suspect_box_id: str | None = None
+    shards: tuple[tuple[str, ...], ...] = ()  # of the boxes of a shared variant
 
 
 class RoundPlan(Message, frozen=True):
@@ -85,8 +84,14 @@ class RoundPlan(Message, frozen=True):
     rejected: dict[str, str]
     has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
     stepless_box_ids: frozenset[str] = frozenset()  # serving left them no compute
-    restored: dict[int, Variant] = {}  # noqa: RUF012 (as in `Routing`; msgspec copies it)
-    used_numbers: frozenset[int] = frozenset()  # of the models that boxes will stay on
+
+    def list_sums(self) -> dict[int, dict[str, float]]:
+        """Return each sum's coefficients, by box. A target with no shards has its own number."""
+        return {
+            _get_sum_key(variant, index): {key: target.coefficients[key] for key in box_ids}
+            for variant, target in self.targets.items()
+            for index, box_ids in enumerate(target.shards or [target.coefficients])
+        }
 
 
 class NewModel(NamedTuple):
@@ -106,8 +111,6 @@ class RoundResult:
     rejected: dict[str, str] = field(default_factory=dict)
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
     stepless_box_ids: frozenset[str] = frozenset()  # as in `RoundPlan`
-    # By variant: the model of the base version that it takes unchanged.
-    copies: dict[int, int] = field(default_factory=dict)
 
 
 class RoundCloser:
@@ -130,8 +133,9 @@ class RoundCloser:
         """In one group, coefficients are proportional to this, unless clipped or split off."""
         return compute_score(self._policy, record)
 
-    def get_group(self, record: TrainingRecord) -> tuple[int, bool]:
-        return record.variant, record.is_novel
+    def get_group(self, box_id: str, record: TrainingRecord) -> tuple[int, bool, int]:
+        has_shards = record.variant != STABLE or record.is_novel
+        return record.variant, record.is_novel, hash_to_shard(box_id) if has_shards else 0
 
     def plan_round(self, base: BaseVersion, summaries: Mapping[str, UpdateSummary]) -> RoundPlan:
         has_variants = self._policy.variants.enabled
@@ -140,14 +144,13 @@ class RoundCloser:
         contributor_ids = {
             key
             for key, item in summaries.items()
-            if (item.norm or item.statistics_norm) and self.compute_score(item.record)
+            if _has_step(item) and self.compute_score(item.record)
         }
         updates = RoundUpdates(
             summaries,
             contributor_ids,
             self._policy.variants.resolve_small_steps(base.shares_small_steps),
             base.serving_counts,
-            base.skipped_round_count,
             base.rejected_versions,
         )
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
@@ -157,10 +160,6 @@ class RoundCloser:
             updates = updates._replace(summaries=kept)
             routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
-        used_numbers = {item.record.variant for item in summaries.values()}
-        used_numbers |= {number for number, count in base.serving_counts.items() if count}
-        used_numbers -= routing.restored.keys()
-        plan = replace(plan, restored=routing.restored, used_numbers=frozenset(used_numbers))
         for variant, route in routing.routes.items():
             try:
                 self._add_target(plan, base, variant, route, summaries)
@@ -172,12 +171,14 @@ class RoundCloser:
     def finish_round(
         self, base: BaseVersion, plan: RoundPlan, totals: Mapping[int, FloatArray]
     ) -> RoundResult:
-        """`totals` has the sum of each of `plan.targets`. One step's failure stops no other."""
+        """`totals` has each of `plan.list_sums()`. One step's failure stops no other."""
         reference = self.gate.create_reference(base.weights[STABLE], base.table.gate_reference)
         models, refusals, entries, accuracies = {}, {}, [], None
+        plan = replace(plan, counted=dict(plan.counted))
         for variant, target in plan.targets.items():
             try:
-                model, verdict = self._find_step(base, plan, target, totals[variant], reference)
+                total = self._add_shards(base, plan, variant, totals)
+                model, verdict = self._find_step(base, plan, target, total, reference)
             except Exception as error:
                 logger.exception("step_failed", extra={"variant": variant})
                 model, verdict = None, Verdict(f"step_failed: {type(error).__name__}")
@@ -193,10 +194,8 @@ class RoundCloser:
         box_ids = {key for variant in models for key in plan.targets[variant].coefficients}
         if box_ids <= plan.stepless_box_ids and not any(totals[key].any() for key in models):
             refusals, models = refusals | dict.fromkeys(models, "no_compute"), {}
-        counted, rejected = _divide_updates(
-            plan, refusals, is_skipped=not (models or plan.restored)
-        )
-        if not (models or plan.restored):
+        counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
+        if not models:
             reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
             return RoundResult(
                 base.table,
@@ -207,10 +206,10 @@ class RoundCloser:
                 accuracies,
                 plan.stepless_box_ids,
             )
-        variants, copies = _advance_table(base, plan, entries, models)
-        table = VariantTable(variants, reference)
+        parents = [item.parent for item in models.values()]
+        table = VariantTable(advance_variants(base.table.variants, entries, parents), reference)
         return RoundResult(
-            table, None, models, counted, rejected, accuracies, plan.stepless_box_ids, copies
+            table, None, models, counted, rejected, accuracies, plan.stepless_box_ids
         )
 
     def _add_target(
@@ -230,21 +229,41 @@ class RoundCloser:
         longest = max(lengths, key=lengths.__getitem__)
         energy = sum(length**2 for length in lengths.values())
         dominant_id = longest if 2 * lengths[longest] ** 2 > energy else None
-        records = [summary.record for summary in summaries.values()]
+        # Zero updates come last, so that every shard has an effect to compare.
+        ranked_ids = sorted(
+            summaries, key=lambda key: -coefficients[key] * _has_step(summaries[key])
+        )
+        step_count = sum(coefficients[key] > 0 and _has_step(summaries[key]) for key in summaries)
+        shards = assign_shards(ranked_ids) if route.entry and step_count > 1 else ()
         plan.targets[variant] = TargetPlan(
-            route.parent,
-            coefficients,
-            weighting.effective_count,
-            dominant_id,
-            route.entry,
-            estimate_error(records, route.entry.task_indices) if route.entry else None,
-            None if weighting.outlier_index is None else route.box_ids[weighting.outlier_index],
+            route.parent, coefficients, weighting.effective_count, dominant_id, route.entry, shards
         )
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
         for box_id, weight, note in zip(summaries, weighting.weights.tolist(), notes, strict=True):
             task_weights = summaries[box_id].record.task_weights
             plan.counted[box_id] = Contribution(variant, weight, note, task_weights)
+
+    def _add_shards(
+        self, base: BaseVersion, plan: RoundPlan, variant: int, totals: Mapping[int, FloatArray]
+    ) -> FloatArray:
+        """Return the variant's total. `plan.counted` gets the weights that it has."""
+        target, counted = plan.targets[variant], plan.counted
+        if not target.shards:
+            return totals[variant]
+        sums = [totals[_get_sum_key(variant, index)] for index in range(len(target.shards))]
+        weights = np.array([sum(counted[key].weight for key in ids) for ids in target.shards])
+        inputs = self.gate.draw_probes(base.version)
+        factors = compute_shard_factors(
+            self._model, base.weights[target.parent], inputs, sums, weights
+        )
+        scales = (factors / (factors @ weights)).tolist()
+        for box_ids, factor, scale in zip(target.shards, factors, scales, strict=True):
+            for key in box_ids:
+                note = "influence_capped" if factor < NOTED_FACTOR_MAX else counted[key].note
+                counted[key] = replace(counted[key], weight=counted[key].weight * scale, note=note)
+        total: FloatArray = np.array(scales, np.float32) @ np.array(sums)
+        return total
 
     def _find_step(
         self,
@@ -302,30 +321,12 @@ def _list_exposed_boxes(routing: Routing, updates: RoundUpdates) -> set[str]:
     return set()
 
 
-def _advance_table(
-    base: BaseVersion, plan: RoundPlan, entries: list[Variant], models: Mapping[int, NewModel]
-) -> tuple[tuple[Variant, ...], dict[int, int]]:
-    """Return the next version's variants and `RoundResult.copies`. `entries` describe `models`."""
-    version, parents = base.version + 1, [item.parent for item in models.values()]
-    old = {item.variant: item for item in base.table.variants}
-    kept = [item for number, item in old.items() if number not in plan.restored]
-    parents = [number for number in parents if number not in plan.restored]
-    new = advance_variants(kept, [*plan.restored.values(), *entries], parents)
-    steps = {
-        entry.variant: VariantStep(
-            target.parent, target.coefficients, target.parent_error, target.suspect_box_id
-        )
-        for entry in entries
-        if entry.contributor_count > 1 and entry.created_version < version
-        for target in [plan.targets[entry.variant]]
-    }
-    variants, copies = advance_checkpoints(
-        old, {item.variant: item for item in new}, steps, plan.used_numbers, version
-    )
-    copies |= {
-        item.variant: key for key, item in plan.restored.items() if item.variant not in models
-    }
-    return variants, copies
+def _has_step(summary: UpdateSummary) -> bool:
+    return bool(summary.norm or summary.statistics_norm)
+
+
+def _get_sum_key(variant: int, shard_index: int) -> int:
+    return variant + shard_index * (VARIANT_COUNT_MAX + 1)
 
 
 def _divide_updates(

@@ -26,6 +26,7 @@ from mirabel.learning.variants.trials import compute_z_score
 ROWS_PER_TASK_MAX = 2000
 _FEATURE_VALUE_COUNT_MAX = 50_000_000  # of the inputs of `compute_features`: 330 of 224 x 224 x 3
 _BATCH_SIZE = 256
+_PROBE_VALUE_COUNT = 250_000  # of the inputs of `draw_probes`: 9 of 96 x 96 x 3
 # A loss is noise unless it exceeds this many standard errors of McNemar's paired test.
 _STANDARD_ERROR_COUNT = 2.0
 
@@ -92,18 +93,38 @@ class ValidationGate:
         for name in model.parameter_shapes:
             if not np.isfinite(weights[name]).all():
                 return Verdict(f"tensor {name} is not finite")
-        shape = (model.task_count, *model.spec.input_shape)
-        inputs: Array
-        if model.spec.input_datatype == "UINT8":
-            inputs = np.random.default_rng(0).integers(256, size=shape).astype(np.uint8)
-        elif len(self._inputs):  # only the data shows the range of float inputs
-            inputs = np.resize(self._inputs[: model.task_count], shape)
-        else:
-            inputs = create_probe_inputs(model.spec, model.task_count)
+        inputs = self._draw_inputs(model.task_count, np.random.default_rng(0))
         with np.errstate(all="ignore"):
             prediction = model.predict(weights, inputs, np.arange(model.task_count))
         is_finite = np.isfinite(prediction.probabilities).all()
         return Verdict(None if is_finite else "the outputs are not finite")
+
+    def draw_probes(self, seed: int) -> Array:
+        """Return gate frames in which half of the rows are mixed with noise or inverted.
+
+        No box knows them, and a drift's frames may be unlike the gate's.
+        """
+        generator = np.random.default_rng([seed, int(self._data_digest[:8], 16)])
+        count = _PROBE_VALUE_COUNT // math.prod(self._model.spec.input_shape)
+        inputs = self._draw_inputs(min(max(count, 4), 128), generator)
+        rows = inputs[::2].astype(np.float32)
+        gains = generator.uniform(-1, 1, (len(rows), *[1] * (rows.ndim - 1)))
+        noise = generator.permuted(rows.ravel()).reshape(rows.shape)
+        mixed = (
+            rows.mean()
+            + gains * (rows - rows.mean())
+            + (1 - abs(gains)) * (noise - rows.mean()) / 2
+        )
+        inputs[::2] = mixed.clip(rows.min(), rows.max())
+        return inputs
+
+    def _draw_inputs(self, count: int, generator: np.random.Generator) -> Array:
+        spec = self._model.spec
+        if len(self._inputs):
+            return self._inputs[generator.integers(len(self._inputs), size=count)]
+        if spec.input_datatype == "UINT8":
+            return generator.integers(256, size=(count, *spec.input_shape)).astype(np.uint8)
+        return create_probe_inputs(spec, count)
 
     def check_accuracy(
         self, weights: Weights, reference: GateReference, tolerance: float

@@ -28,10 +28,8 @@ ENERGY_RATIO_MAX = 2.0
 # Added to the squared error rate, so that labels with no wrong answer have some weight.
 _LABEL_SCORE_MIN = 0.02
 _LABEL_FRACTION_MIN = 1e-3
-# An outlier's claimed weight times one of its norms is over this multiple of any other update's.
-_OUTLIER_RATIO_MIN = 2.0
 # Honest boxes are clipped a little now and then. Below this factor, the manifest says so.
-_NOTED_FACTOR_MAX = 0.5
+NOTED_FACTOR_MAX = 0.5
 
 
 class Weighting(NamedTuple):
@@ -41,7 +39,6 @@ class Weighting(NamedTuple):
     coefficients: Array
     notes: list[str | None]
     effective_count: float  # this many equal updates would leave the same noise
-    outlier_index: int | None  # of an update that claimed far more of the step than any other
 
 
 def compute_score(policy: Policy, record: TrainingRecord) -> float:
@@ -95,17 +92,14 @@ def weight_updates(
     coefficients = weights * norm_factors
     notes = [None if record.step_count else "no_compute" for record in records]
     for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
-        for index in np.flatnonzero(factors < _NOTED_FACTOR_MAX):
+        for index in np.flatnonzero(factors < NOTED_FACTOR_MAX):
             if records[index].step_count:
                 notes[index] = note
     for index in np.flatnonzero(is_overruled):
         notes[index] = "overruled_by_labels"
     shares = _normalize_sum(coefficients * norms)
     effective_count = 1 / float(shares @ shares) if shares.any() else 1.0
-    # The heads have a small part of an honest update's norm, and set the answers directly.
-    head_norms = np.array([summary.head_norm for summary in summaries])
-    outlier_index = _find_outlier(scores * np.array([norms, head_norms, others]))
-    return Weighting(weights, coefficients, notes, effective_count, outlier_index)
+    return Weighting(weights, coefficients, notes, effective_count)
 
 
 def average_task_weights(
@@ -138,15 +132,6 @@ def _find_overruled_updates(summaries: Sequence[UpdateSummary], scores: Array) -
     labelled_count = np.count_nonzero(is_labelled & ~is_aligned & (scores > 0))
     is_overruled: Array = is_aligned & (labelled_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN)
     return is_overruled
-
-
-def _find_outlier(claims: Array) -> int | None:
-    """Return the column that most exceeds all others in one row of `claims`, if it is by far."""
-    if claims.shape[1] < 2:
-        return None
-    runner_ups, largest = np.sort(claims)[:, -2:].T
-    ratios = np.divide(largest, runner_ups, out=np.zeros(len(claims)), where=runner_ups > 0)
-    return int(claims[ratios.argmax()].argmax()) if ratios.max() > _OUTLIER_RATIO_MIN else None
 
 
 def _normalize_sum(values: Array) -> Array:

@@ -22,7 +22,6 @@ from mirabel.learning.exchange.quantization import (
 from mirabel.learning.exchange.sketches import encode_sketch, find_input_layer
 from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
 from mirabel.learning.model.backbone import FloatArray
-from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.scales import STATISTIC_LIMITS
 from mirabel.scheduling.detection import ALARM_SCORE, SCORE_MAX
@@ -69,7 +68,6 @@ class UpdateSummary(Message, frozen=True, array_like=True):
     norm: float  # measured by the coordinator, not claimed
     sketch: bytes = b""  # only of a novel update, or a variant's
     statistics_norm: float = 0.0  # of an anchored model's running statistics, which `norm` omits
-    head_norm: float = 0.0  # of the heads' weights and biases, which `norm` includes
 
 
 class _Header(Message, frozen=True, array_like=True):
@@ -133,9 +131,7 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
     # Running means tell two drifts apart in their first round, and later show only noise.
     has_drift = record.is_novel or (record.variant != STABLE and not model.trains_scales)
     sketch = encode_sketch(delta[find_input_layer(model)]) if has_drift else b""
-    heads = (delta[model.parameter_slices[name]] for name in (HEAD_WEIGHT, HEAD_BIAS))
-    head_norm = math.hypot(*(float(np.linalg.norm(values)) for values in heads))
-    return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm, head_norm)
+    return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm)
 
 
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:

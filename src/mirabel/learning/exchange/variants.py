@@ -29,7 +29,6 @@ class VariantPointer(Message, frozen=True, omit_defaults=True):
     contributor_count: int = 0
     error_rates: tuple[float | None, ...] = ()
     is_harmless: bool = False
-    checkpoint_of: int | None = None  # as `Checkpoint.variant`
     signature: bytes = b""
 
 
@@ -65,16 +64,6 @@ class ModelPointer(Message, frozen=True):
         return variant if variant in self.list_kept_variants(version) else STABLE
 
 
-class Checkpoint(Message, frozen=True):
-    """Marks a variant as the best earlier model of another."""
-
-    variant: int  # that other one
-    error_rate: float  # on its tasks, as its boxes reported
-    box_ids: frozenset[str]  # they have trained that variant, and only they are offered this one
-    suspect_box_id: str | None = None  # it claimed far the largest part of a step since then
-    is_proposed: bool = False  # the variant's error has risen, so its boxes try this one
-
-
 class Variant(Message, frozen=True, kw_only=True):
     variant: int
     created_version: int
@@ -84,18 +73,14 @@ class Variant(Message, frozen=True, kw_only=True):
     error_rates: tuple[float | None, ...] = ()  # by task, on their labels; not when founded
     is_harmless: bool = False  # it passed the gate on its other tasks
     private_box_ids: frozenset[str] | None = None  # the only boxes that may download it, if set
-    assigned_box_ids: frozenset[str] = frozenset()  # they founded or restored it in this version
+    assigned_box_ids: frozenset[str] = frozenset()  # they founded or joined it in this version
     canary_tag: str | None = None  # KEY=VALUE; a canary is never trained, evicted or offered
-    excluded_box_ids: frozenset[str] = frozenset()  # the suspects of its returns to a checkpoint
-    checkpoint: Checkpoint | None = None
+    origin: int | None = None  # the public variant that this private one continues
     signature: bytes = b""  # of its drift: the mean over its founders, as private as its steps
 
     def is_visible(self, box_id: str) -> bool:
         is_member = self.private_box_ids is None or box_id in self.private_box_ids
-        if self.checkpoint is not None:
-            is_member &= box_id in self.checkpoint.box_ids
-            is_member &= box_id != self.checkpoint.suspect_box_id
-        return is_member and self.canary_tag is None and box_id not in self.excluded_box_ids
+        return is_member and self.canary_tag is None
 
 
 class GateReference(Message, frozen=True):

@@ -120,10 +120,9 @@ class InputMatcher:
             drift = 0.0
         self._track_drift(camera, view, drift > (_HOLDING_FRACTION if camera.is_drifted else 1))
         distances = {key: measure_distance(view.position, item) for key, item in positions.items()}
-        checkpoints = {item.variant for item in self._offers if item.checkpoint_of is not None}
         matches = [
             key
-            for key in positions.keys() - checkpoints
+            for key in positions
             if drift > _HOLDING_FRACTION
             and is_same_drift(view.position, positions[key], view.noise)
         ]

@@ -1,7 +1,8 @@
 """The variants' lifecycle: which model each update of a round counts in, and the next table.
 
-Both steps are pure. `route_updates` decides from summaries alone, and `advance_variants` applies
-the routes whose steps were committed. docs/variants.md lists the rules.
+Boxes that share a drift share a variant, which is private while they are fewer than three. Both
+steps are pure: `route_updates` decides from summaries alone, and `advance_variants` applies the
+routes whose steps were committed. docs/variants.md lists the rules.
 """
 
 from collections import Counter
@@ -11,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from mirabel.learning.exchange.sketches import decode_sketches
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
     COMMON_VARIANT_COUNT,
@@ -21,21 +21,23 @@ from mirabel.learning.exchange.variants import (
     Variant,
     VariantTable,
 )
-from mirabel.learning.variants.checkpoints import find_returns, restore_entry
-from mirabel.learning.variants.clustering import cluster_sketches, find_agreeing_rows
-from mirabel.learning.variants.founding import (
-    FOUNDING_LABEL_COUNT_MIN,
-    average_signatures,
-    find_scattered_variants,
-    group_by_signature,
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.variants.grouping import Signature, find_drifts
+from mirabel.learning.variants.signatures import (
+    SignatureSpace,
+    decode_signature,
+    encode_signature,
+    is_same_drift,
+    is_separable,
 )
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
-# After this many rounds with no step, a public variant's few contributors continue it in private.
-_STALLED_ROUND_COUNT = 2
-
-# By box: the base versions of its last updates that were rejected as `too_few_contributors`.
-RejectedVersions = Mapping[str, tuple[int, ...]]
+# Fewer labels than this make no private variant. They wait for those of other boxes.
+_PRIVATE_LABEL_COUNT_MIN = 16
+# After this many rejections since its last step, a public variant's box continues it in private.
+_REJECTION_COUNT_MAX = 3
+# Further founders join like any other box, by their inputs or a trial.
+ASSIGNED_BOX_COUNT_MAX = 300
 
 
 class RoundUpdates(NamedTuple):
@@ -43,8 +45,7 @@ class RoundUpdates(NamedTuple):
     contributor_ids: Collection[str]  # the boxes whose updates have a weight and are not zero
     shares_small_steps: bool = False  # a public model may take a step that few boxes made
     serving_counts: Mapping[int, int] = {}  # by variant: its boxes, with an update or without
-    skipped_round_count: int = 0  # since the base version's commit
-    rejected_versions: RejectedVersions | None = None  # `None` if the caller records none
+    rejected_versions: Mapping[str, tuple[int, ...]] = {}  # see `record_rejections`
 
 
 class Route(NamedTuple):
@@ -60,93 +61,23 @@ class Routing(NamedTuple):
 
     routes: dict[int, Route]  # by the number of the model in the next version
     rejected: dict[str, str]
-    # By the number of a checkpoint that replaces its variant's model: that variant, before a step.
-    restored: dict[int, Variant]
 
 
 class _Group(NamedTuple):
     parent: int
     box_ids: list[str]
     is_new: bool = False
-    absent_count: int = 0  # of the boxes that serve its model and have no update
-    is_continuation: bool = False  # of a public variant; it takes no number that a box serves
+    origin: int | None = None  # as in `Variant`
 
 
 def route_updates(
     table: VariantTable, version: int, updates: RoundUpdates, can_fork: bool
 ) -> Routing:
     """`version` is the one that the round would commit."""
-    variants = {item.variant: item for item in table.variants}
-    rejected: dict[str, str] = {}
-    members: dict[int, list[str]] = {number: [] for number in range(VARIANT_COUNT_MAX + 1)}
-    for box_id in sorted(updates.summaries):
-        number = updates.summaries[box_id].record.variant
-        if number == STABLE or (number in variants and variants[number].is_visible(box_id)):
-            members[number].append(box_id)
-        else:
-            rejected[box_id] = "unknown_variant"
-    # Few boxes upload in an early round, so updates alone do not show that a variant is in use.
-    absent = Counter(updates.serving_counts) - Counter({n: len(ids) for n, ids in members.items()})
-    groups = {number: _Group(number, ids, False, absent[number]) for number, ids in members.items()}
-    returns = find_returns(variants, members)
-    for number, saved in returns.items():
-        variants[number] = restore_entry(variants[number], variants[saved], members[saved])
-        rejected |= dict.fromkeys(members[number], "variant_restored")
-        absent_count = absent[number] + absent[saved] + len(members[number])
-        groups[number] = _Group(saved, members[saved], False, absent_count)
-        groups[saved] = _Group(saved, [])
-    forks = []
-    for number in (STABLE, *variants) if can_fork else ():
-        variant, group = variants.get(number), groups[number]
-        claims = {
-            key: updates.summaries[key].record
-            for key in group.box_ids
-            if key in updates.contributor_ids
-        }
-        founders, refusals = group_by_signature(table, variant, claims, updates.shares_small_steps)
-        rejected |= refusals
-        forks += _remove_forks(group, [_Group(group.parent, box_ids, True) for box_ids in founders])
-        group.box_ids[:] = [key for key in group.box_ids if key not in refusals]
-        forks += _split_group(groups[number], updates, variant.private_box_ids if variant else None)
-    for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
-        rejected |= _assign_number(variants, groups, fork, updates)
-    for number, variant in variants.items():
-        if can_fork and variant.private_box_ids is None and not groups[number].is_new:
-            for fork in _fork_stalled_group(groups[number], updates, variant, version):
-                rejected |= _assign_number(variants, groups, fork, updates)
-    routes = {}
-    for number, group in groups.items():
-        contributor_ids = frozenset(key for key in group.box_ids if key in updates.contributor_ids)
-        entry = None
-        if number != STABLE and group.box_ids:
-            records = [updates.summaries[key].record for key in group.box_ids]
-            if group.is_new:
-                entry = _create_entry(number, version, contributor_ids)
-            else:
-                entry = _update_entry(variants[number], version, contributor_ids, records)
-                if number in returns:
-                    entry = replace(entry, assigned_box_ids=frozenset(group.box_ids))
-            parent_tasks = () if group.parent == STABLE else variants[group.parent].task_indices
-            if group.is_new and group.parent != STABLE:
-                excluded_ids = variants[group.parent].excluded_box_ids
-                entry = replace(entry, excluded_box_ids=excluded_ids)
-            entry = _add_drifted_tasks(entry, records, parent_tasks)
-            if not entry.signature:
-                own = [updates.summaries[key].record for key in sorted(contributor_ids)]
-                is_shared = entry.private_box_ids is None and not updates.shares_small_steps
-                entry = replace(entry, signature=average_signatures(own, is_shared))
-        is_public = entry is None or entry.private_box_ids is None
-        if is_public and _is_private_step(contributor_ids, updates):
-            rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
-        elif group.box_ids:
-            routes[number] = Route(group.parent, group.box_ids, entry)
-    entries = [route.entry for route in routes.values() if route.entry]
-    for entry in find_scattered_variants(table, entries):
-        # Their boxes return to the stable model, alarm, and found one variant in the next round.
-        withdrawn = replace(entry, private_box_ids=frozenset(), assigned_box_ids=frozenset())
-        routes[entry.variant] = routes[entry.variant]._replace(entry=withdrawn)
-    restored = {saved: variants[key] for key, saved in returns.items() if not groups[key].is_new}
-    return Routing(routes, rejected, restored)
+    router = _Router(table, version, updates)
+    if can_fork:
+        router.regroup_boxes()
+    return router.create_routing()
 
 
 def advance_variants(
@@ -163,141 +94,247 @@ def advance_variants(
 def record_rejections(
     rejected_versions: dict[str, tuple[int, ...]], base_version: int, rejected: Mapping[str, str]
 ) -> None:
-    """Add a decided round to `rejected_versions`. `rejected` has its reasons, by box."""
+    """Keep, by box, the base versions of its last updates that had too few contributors."""
     for box_id, reason in rejected.items():
         if reason == "too_few_contributors":
             versions = (*rejected_versions.get(box_id, ()), base_version)
-            rejected_versions[box_id] = versions[-_STALLED_ROUND_COUNT:]
+            rejected_versions[box_id] = versions[-_REJECTION_COUNT_MAX:]
 
 
-def _is_private_step(contributor_ids: Collection[str], updates: RoundUpdates) -> bool:
-    is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-    return is_small and not updates.shares_small_steps
+class _Router:
+    def __init__(self, table: VariantTable, version: int, updates: RoundUpdates) -> None:
+        self._version, self._updates = version, updates
+        self._records = {key: item.record for key, item in sorted(updates.summaries.items())}
+        self._variants = {item.variant: item for item in table.variants}
+        self._space = SignatureSpace(table.input_reference) if table.input_reference else None
+        pairs = ((key, self._locate(item.signature)) for key, item in self._variants.items())
+        self._positions = {key: position for key, position in pairs if position is not None}
+        self._groups = {number: _Group(number, []) for number in range(VARIANT_COUNT_MAX + 1)}
+        self._rejected: dict[str, str] = {}
+        self._withdrawn_numbers = set[int]()
+        for box_id, record in self._records.items():
+            variant = self._variants.get(record.variant)
+            if record.variant == STABLE or (variant and variant.is_visible(box_id)):
+                self._groups[record.variant].box_ids.append(box_id)
+            else:
+                self._rejected[box_id] = "unknown_variant"
+        # Few boxes upload in an early round, so updates alone do not show that a variant is in use.
+        upload_counts = Counter({key: len(item.box_ids) for key, item in self._groups.items()})
+        self._absent_counts = Counter(updates.serving_counts) - upload_counts
 
+    def regroup_boxes(self) -> None:
+        forks = [fork for number in (STABLE, *self._variants) for fork in self._find_forks(number)]
+        for number, variant in self._variants.items():
+            if variant.private_box_ids is None and (fork := self._join_continuations(number)):
+                forks.append(fork)
+        for fork in forks:
+            self._remove_boxes(fork.parent, fork.box_ids)
+        for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
+            self._assign_number(fork)
+        self._merge_private_variants()
 
-def _split_group(
-    group: _Group, updates: RoundUpdates, private_box_ids: frozenset[str] | None
-) -> list[_Group]:
-    """Remove from `group`, and return, the boxes of each drift that its model does not fit."""
-    summaries, contributor_ids = updates.summaries, updates.contributor_ids
-    box_ids = np.array([k for k in group.box_ids if k in contributor_ids and summaries[k].sketch])
-    sketches = decode_sketches([summaries[key].sketch for key in box_ids])
-    scores = np.array([max(summaries[key].record.drift_scores, default=0) for key in box_ids])
-    # The short updates of an early round can put two drifts in one variant. The larger keeps it.
-    others = cluster_sketches(sketches, np.flatnonzero(scores < ALARM_SCORE))[1:]
-    drifts = [rows for rows in others if len(rows) >= PUBLIC_CONTRIBUTOR_COUNT_MIN]
-    for rows in cluster_sketches(sketches, np.flatnonzero(scores >= ALARM_SCORE)):
-        # The first updates of one drift can be nearly orthogonal, so certain boxes need not agree.
-        rows = rows[(scores[rows] >= CERTAIN_SCORE) | find_agreeing_rows(sketches[rows])]
-        if (scores[rows] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
-            drifts.append(rows)
-    forks = [_Group(group.parent, box_ids[rows].tolist(), True) for rows in drifts]
-    # A private variant already is the model of a drift that all of its boxes share.
-    forks = [fork for fork in forks if frozenset(fork.box_ids) != private_box_ids]
-    return _remove_forks(group, forks)
+    def create_routing(self) -> Routing:
+        routes = {}
+        for number, group in self._groups.items():
+            entry = self._create_entry(number) if number != STABLE and group.box_ids else None
+            is_public = entry is None or entry.private_box_ids is None
+            if is_public and self._is_small_step(self._list_contributors(number)):
+                self._rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
+            elif group.box_ids:
+                routes[number] = Route(group.parent, group.box_ids, entry)
+        return Routing(routes, self._rejected)
 
+    def _find_forks(self, number: int) -> list[_Group]:
+        """Remove from the model's group, and return, each drift that the model does not fit."""
+        alarmed, calm = {}, {}
+        for box_id in self._list_contributors(number):
+            record = self._records[box_id]
+            position = self._locate(record.signature) if record.is_novel else None
+            matches = self._list_matches(position)
+            if number not in matches and any(self._variants[x].is_visible(box_id) for x in matches):
+                self._reject_boxes(number, [box_id], "variant_exists")  # it is about to move there
+            elif record.is_novel:
+                alarmed[box_id] = self._sign_update(box_id, None if number in matches else position)
+            elif number != STABLE:
+                calm[box_id] = self._sign_update(box_id, None)
+        # An early round's short updates can put two drifts in one variant. The larger keeps it.
+        forks = [x.box_ids for x in find_drifts(calm)[1:] if not _is_few(x.box_ids)]
+        for box_ids, is_agreeing in find_drifts(alarmed):
+            scores = np.array([max(self._records[key].drift_scores) for key in box_ids])
+            # The first updates of one drift can be nearly orthogonal: certain boxes need not agree.
+            is_founder = (scores >= CERTAIN_SCORE) | is_agreeing
+            is_late = all(self._records[key].is_late for key in box_ids)
+            if is_late and self._is_small_step(box_ids) and self._has_few_labels(box_ids):
+                self._reject_boxes(number, box_ids, "too_few_contributors")
+            elif (scores[is_founder] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
+                forks.append(np.array(box_ids, object)[is_founder].tolist())
+        # A private variant already is the model of a drift that all of its boxes share.
+        own_ids = self._variants[number].private_box_ids if number != STABLE else None
+        forks = [box_ids for box_ids in forks if frozenset(box_ids) != own_ids]
+        self._remove_boxes(number, [key for box_ids in forks for key in box_ids])
+        return [_Group(number, box_ids, True) for box_ids in forks]
 
-def _fork_stalled_group(
-    group: _Group, updates: RoundUpdates, variant: Variant, version: int
-) -> list[_Group]:
-    """Remove from `group`, and return, contributors too few to ever move their public variant.
-
-    `version` is the one that this round would commit.
-    """
-    box_ids = [key for key in group.box_ids if key in updates.contributor_ids]
-    version_gap = version - variant.trained_version
-    is_stalled = version_gap + updates.skipped_round_count > _STALLED_ROUND_COUNT
-    if (rejected_versions := updates.rejected_versions) is not None:
-        # Idle rounds, and rounds that different boxes missed, do not show that a box has left.
-        is_stalled &= any(
-            sum(item >= variant.trained_version for item in rejected_versions.get(key, ()))
-            >= _STALLED_ROUND_COUNT
+    def _join_continuations(self, number: int) -> _Group | None:
+        """Count a public variant's continuations in it, or return a new one if it has stalled."""
+        variant, box_ids = self._variants[number], self._list_contributors(number)
+        returning = {
+            key: self._list_contributors(key)
+            for key, item in self._variants.items()
+            if item.origin == number and item.created_version > variant.created_version
+        }
+        if not _is_few([*box_ids, *(key for ids in returning.values() for key in ids)]):
+            for key, ids in returning.items():
+                self._remove_boxes(key, ids)
+                self._groups[number].box_ids.extend(ids)
+            return None
+        is_stalled = any(
+            sum(x >= variant.trained_version for x in self._updates.rejected_versions.get(key, ()))
+            >= _REJECTION_COUNT_MAX
             for key in box_ids
         )
-    # A commit of zero updates resets `version_gap`. After a step of enough contributors, a low
-    # serving count may only mean that a box is restarting, and a fork cannot be undone.
-    # The first boxes on a checkpoint wait for the others to try it.
-    if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN and variant.checkpoint is None:
-        is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-    # A few labels do more in the shared variant, where they wait for those of other boxes.
-    records = [updates.summaries[key].record for key in box_ids]
-    label_count = sum(sum(item.example_counts) for item in records if not item.is_late)
-    if label_count < FOUNDING_LABEL_COUNT_MIN or not (
-        is_stalled and _is_private_step(box_ids, updates)
-    ):
-        return []
-    return _remove_forks(group, [_Group(group.parent, box_ids, True, is_continuation=True)])
+        # After a step of enough contributors, a low serving count may only be a restart.
+        if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+            serving_count = self._updates.serving_counts.get(number, 0)
+            is_stalled |= 0 < serving_count < PUBLIC_CONTRIBUTOR_COUNT_MIN
+        present_ids = [key for key in box_ids if not self._records[key].is_late]
+        if is_stalled and self._is_small_step(box_ids) and not self._has_few_labels(present_ids):
+            return _Group(number, box_ids, True, number)
+        return None
+
+    def _merge_private_variants(self) -> None:
+        """Withdraw those whose inputs three boxes share, so that they found one for every box.
+
+        The models cannot be averaged, since a box could subtract the one that it knows.
+        """
+        entries = [self._create_entry(key) for key, x in self._groups.items() if key and x.box_ids]
+        public = [x for x in (*self._variants.values(), *entries) if x.private_box_ids is None]
+        known = [x for item in public if (x := self._locate(item.signature)) is not None]
+        numbers, signatures = {}, {}
+        for entry in entries:
+            position = self._locate(entry.signature)
+            if position is not None and not any(is_same_drift(position, x) for x in known):
+                for box_id in self._list_contributors(entry.variant):
+                    numbers[box_id], signatures[box_id] = entry.variant, Signature(position, b"")
+        for box_ids, _ in find_drifts(signatures):
+            if not _is_few(box_ids):
+                self._withdrawn_numbers.update(numbers[key] for key in box_ids)
+
+    def _assign_number(self, fork: _Group) -> None:
+        """Give `fork` the number in least use, if it has more boxes."""
+        has_old_box = not all(self._records[key].signature for key in fork.box_ids)
+
+        def rank_number(number: int) -> tuple[int, bool, bool, bool, int]:
+            item = self._variants.get(number)
+            return (
+                len(self._groups[number].box_ids) + self._absent_counts[number],
+                has_old_box and number > COMMON_VARIANT_COUNT,
+                item is not None,
+                item is not None and item.private_box_ids is None,
+                item.trained_version if item else 0,
+            )
+
+        kept = {key for key, item in self._variants.items() if item.canary_tag is not None}
+        number = min(self._groups.keys() - kept - {STABLE, fork.origin}, key=rank_number)
+        if rank_number(number)[0] < len(fork.box_ids):
+            self._reject_boxes(number, self._groups[number].box_ids[:], "variant_evicted")
+            self._groups[number], self._absent_counts[number] = fork, 0
+        elif fork.parent != STABLE and not (
+            self._groups[fork.parent].is_new or _is_few(fork.box_ids)
+        ):
+            self._groups[fork.parent].box_ids.extend(fork.box_ids)  # fewer boxes may be faulty
+        else:
+            self._absent_counts[fork.parent] += len(fork.box_ids)
+            self._rejected |= dict.fromkeys(fork.box_ids, "no_free_variant")
+
+    def _create_entry(self, number: int) -> Variant:
+        """A private variant never becomes public, since its earlier steps would be revealed."""
+        group, version = self._groups[number], self._version
+        box_ids = frozenset(self._list_contributors(number))
+        records = [self._records[key] for key in group.box_ids]
+        if group.is_new:  # it has no error rates, since its founders' labels describe its parent
+            entry = Variant(
+                variant=number,
+                created_version=version,
+                trained_version=version,
+                private_box_ids=box_ids if _is_few(box_ids) else None,
+                origin=group.origin,
+            )
+        else:
+            entry = replace(self._variants[number], error_rates=_average_error_rates(records))
+        moved_ids = [
+            x for x in sorted(box_ids) if group.is_new or self._records[x].variant != number
+        ]
+        is_private = entry.private_box_ids is not None
+        is_shared = not (is_private or self._updates.shares_small_steps)
+        own = [self._records[key] for key in sorted(box_ids)]
+        entry = replace(
+            entry,
+            trained_version=version,
+            contributor_count=len(box_ids),
+            private_box_ids=box_ids if is_private and box_ids else entry.private_box_ids,
+            assigned_box_ids=frozenset(moved_ids[:ASSIGNED_BOX_COUNT_MAX]),
+            signature=entry.signature or _average_signatures(own, is_shared),
+        )
+        if number in self._withdrawn_numbers:
+            entry = replace(entry, private_box_ids=frozenset(), assigned_box_ids=frozenset())
+        parent_tasks = () if group.parent == STABLE else self._variants[group.parent].task_indices
+        return _add_drifted_tasks(entry, records, parent_tasks)
+
+    def _sign_update(self, box_id: str, position: Array | None) -> Signature:
+        record, sketch = self._records[box_id], self._updates.summaries[box_id].sketch
+        # The signature of late labels may be that of a single frame.
+        label_count = max(sum(record.example_counts), 1)
+        noise = 2 * len(position) / label_count if record.is_late and position is not None else 0
+        is_labelled = position is None or not (record.unlabelled_count or record.is_late)
+        return Signature(position, sketch if is_labelled else b"", noise)
+
+    def _locate(self, signature: bytes) -> Array | None:
+        """Return `None` unless `signature` is of inputs that have drifted."""
+        position = self._space.locate_signature(signature) if self._space else None
+        return position if position is not None and is_separable(position) else None
+
+    def _list_matches(self, position: Array | None) -> list[int]:
+        known = self._positions.items()
+        return [key for key, x in known if position is not None and is_same_drift(position, x)]
+
+    def _list_contributors(self, number: int) -> list[str]:
+        return [key for key in self._groups[number].box_ids if key in self._updates.contributor_ids]
+
+    def _is_small_step(self, box_ids: Collection[str]) -> bool:
+        return bool(box_ids) and _is_few(box_ids) and not self._updates.shares_small_steps
+
+    def _has_few_labels(self, box_ids: Iterable[str]) -> bool:
+        label_count = sum(sum(self._records[key].example_counts) for key in box_ids)
+        return label_count < _PRIVATE_LABEL_COUNT_MIN
+
+    def _remove_boxes(self, number: int, box_ids: Iterable[str]) -> None:
+        leaving, members = {*box_ids}, self._groups[number].box_ids
+        members[:] = [key for key in members if key not in leaving]
+
+    def _reject_boxes(self, number: int, box_ids: Collection[str], reason: str) -> None:
+        self._remove_boxes(number, box_ids)
+        self._rejected |= dict.fromkeys(box_ids, reason)
 
 
-def _remove_forks(group: _Group, forks: list[_Group]) -> list[_Group]:
-    leaving = {key for fork in forks for key in fork.box_ids}
-    group.box_ids[:] = [key for key in group.box_ids if key not in leaving]
-    return forks
+def _is_few(box_ids: Collection[str]) -> bool:
+    return len(box_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
 
 
-def _assign_number(
-    variants: Mapping[int, Variant], groups: dict[int, _Group], fork: _Group, updates: RoundUpdates
-) -> dict[str, str]:
-    """Give `fork` the number in least use, if it has more boxes. Return the rejected updates."""
-
-    def count_boxes(number: int) -> int:
-        return len(groups[number].box_ids) + groups[number].absent_count
-
-    def rank_number(number: int) -> tuple[int, bool, int]:
-        item = variants.get(number)
-        if item is None or item.checkpoint:
-            return count_boxes(number), False, int(item is not None)
-        return count_boxes(number), item.private_box_ids is None, item.trained_version
-
-    kept = {number for number, item in variants.items() if item.canary_tag is not None}
-    if fork.is_continuation:
-        # Boxes that return to a drift one at a time would otherwise evict every unused variant.
-        public = {
-            number
-            for number, item in variants.items()
-            if item.private_box_ids is None and item.checkpoint is None
-        }
-        kept |= public if len(public) < len(variants) else {fork.parent}
-    has_signatures = all(updates.summaries[key].record.signature for key in fork.box_ids)
-    number_max = VARIANT_COUNT_MAX if has_signatures else COMMON_VARIANT_COUNT
-    number = min(set(range(1, number_max + 1)) - kept, key=rank_number)
-    if count_boxes(number) < (1 if fork.is_continuation else len(fork.box_ids)):
-        evicted, groups[number] = groups[number], fork
-        return dict.fromkeys(evicted.box_ids, "variant_evicted")
-    if fork.parent != STABLE and not (parent := groups[fork.parent]).is_new:
-        if len(fork.box_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:  # fewer boxes may be faulty
-            parent.box_ids.extend(fork.box_ids)
-            return {}
-        groups[fork.parent] = parent._replace(absent_count=parent.absent_count + len(fork.box_ids))
-    return dict.fromkeys(fork.box_ids, "no_free_variant")
-
-
-def _create_entry(number: int, version: int, founder_ids: frozenset[str]) -> Variant:
-    """It has no error rates, since its founders' labels describe its parent."""
-    return Variant(
-        variant=number,
-        created_version=version,
-        trained_version=version,
-        contributor_count=len(founder_ids),
-        private_box_ids=founder_ids if len(founder_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN else None,
-        assigned_box_ids=founder_ids,
-    )
-
-
-def _update_entry(
-    entry: Variant, version: int, contributor_ids: frozenset[str], records: Sequence[TrainingRecord]
-) -> Variant:
-    """A private variant never becomes public, since its earlier steps would be revealed."""
-    if entry.private_box_ids is not None and contributor_ids:
-        entry = replace(entry, private_box_ids=contributor_ids)
-    # Every box with a label for the task counts equally, whatever count it claims.
+def _average_error_rates(records: Sequence[TrainingRecord]) -> tuple[float | None, ...]:
+    """Every box with a label for the task counts equally, whatever count it claims."""
     # The stable model answered the frames of late labels.
     counts = np.ma.masked_equal([np.multiply(x.example_counts, not x.is_late) for x in records], 0)
     rates = np.minimum([record.wrong_counts for record in records] / counts, 1).mean(axis=0)
-    entry = replace(entry, trained_version=version, contributor_count=len(contributor_ids))
-    error_rates = tuple(rates.round(3).tolist())
-    # A checkpoint that a minority of the boxes trains becomes their own variant.
-    return replace(entry, error_rates=error_rates, assigned_box_ids=frozenset(), checkpoint=None)
+    return tuple(rates.round(3).tolist())
+
+
+def _average_signatures(records: Sequence[TrainingRecord], is_shared: bool) -> bytes:
+    """Return the mean signature. If other boxes will get it, that takes three."""
+    size = max((len(record.signature) for record in records), default=0)
+    rows = [decode_signature(item.signature) for item in records if len(item.signature) == size]
+    rows = [row for row in rows if len(row) and np.isfinite(row).all()]
+    count_min = PUBLIC_CONTRIBUTOR_COUNT_MIN if is_shared else 1
+    return encode_signature(np.mean(rows, axis=0)) if len(rows) >= count_min else b""
 
 
 def _add_drifted_tasks(

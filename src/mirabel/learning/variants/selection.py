@@ -364,9 +364,7 @@ class VariantSelector:
             late.clear_drifts()
         self._late_variant = None
         if late.current is not None and space is not None:
-            positions = self.inputs.positions.items()
-            sources = {key: item for key, item in positions if not self._models[key].checkpoint_of}
-            self._late_variant = late.find_variant(space, sources)
+            self._late_variant = late.find_variant(space, self.inputs.positions)
         if late.switch_count != self._late_switch_count:  # the trainer sorts its labels again
             self._late_switch_count = late.switch_count
             tasks = {*range(self._task_count)} - self._list_alarmed_tasks() - self.task_indices

@@ -1,4 +1,4 @@
-# Returning a variant to its checkpoint
+# Bounding one box's influence on a variant
 
 ## The problem
 
@@ -15,7 +15,25 @@ favours one class took them from 15% wrong to 66%. Random noise of ten times the
 | Clip to the median norm | 35% right in place of 22%, in the test with fixed updates (a model's measurement) |
 | Find the box whose update the others undo | We expected a clearly negative cosine with their next updates. It was -0.24 for a reversed update, but 0.01 and -0.02 for two biased ones, and honest boxes reach -0.10. Same-round cosines were no better. Rejected |
 | Return by reported error alone | Not built. Boxes would serve a harmed model for a whole round, and a drift that deepens looks the same |
-| **The checkpoint as an ordinary variant** | Chosen |
+| The checkpoint as an ordinary variant | Built in commit 89d88a5e, and then deleted. It repaired harm and did not prevent it |
+| Clip each tensor's norm, or each coordinate | Not built. Within any such bound, an update can still point where the outputs are most sensitive |
+| **Compare the updates by their effect on the logits** | Chosen |
+
+## Effects, not norms
+
+We applied each update of simulated rounds to its parent, and measured the change of the logits on 128 frames. For its weight, an honest
+update had at most 1.9 times the median effect, in 40 steps of two to four boxes. One that favours a class, at an honest norm, had 7 to 12 times.
+
+The close therefore sums a variant's updates in five shards, and runs each on the probes. That takes six small passes for any number of boxes. Half of the probes are
+distorted, since a box could otherwise aim at its drift's frames alone. Above 40 boxes a hash chooses the shard, so running sums still work.
+
+| Rule | Why |
+| --- | --- |
+| Over twice the median effect, the weight falls with the cube of the excess | A clipped update would keep twice an honest influence in every round. It needs an excess for its norm too, so a box with many more labels is not taken for it |
+| Clip to 1.5 times the largest other effect | A bias hidden in an honest update cost 3.3 points in a surge and 6.9 without. A reversed founder of three left 64 and 39% wrong in the small model's first rounds |
+| **Clip to 0.1 to 1.9 times that, by its cosine with the others** | 1.9 and 0.4 points; 11 and 1%. Founders' effects have cosines of 0.4 to 0.8, where their parameters' are far lower |
+
+## The checkpoints that this replaced
 
 A box already tries other variants at an alarm, and larger ones every 30 s, by a paired test. So a checkpoint with a spare
 number needs no new rule, message or file on a box, and its next update is its vote. A box leaves a badly harmed
@@ -25,7 +43,7 @@ joined with no label follows.
 A return reveals nothing new. It is an earlier model, unchanged or plus a step of three boxes. Subtracting only the
 suspect's update would have revealed that update.
 
-## What failed on the way
+### What failed on the way
 
 - **The first box on the checkpoint was isolated at once**, by the rule for a variant's last boxes, so no majority formed
   and four boxes ended on three private variants. It now waits two rounds. With that, ties returning, and checkpoints for
@@ -41,7 +59,7 @@ suspect's update would have revealed that update.
 - **Our first closed-loop test could not fail.** Boxes with no wrong answer send zeros, so the crafted box was alone and was
   rejected. The test's labels now have 5% noise.
 
-## Results
+### Their results
 
 Simulator, perceptron, synthetic data. The design used seed 1. This is the three healthy boxes' error in the rounds after
 the fault starts, without and with checkpoints (`benchmarks/policies/crafted_updates.py`):
@@ -75,7 +93,7 @@ On real processes (three replicas, eight metered boxes, 30 s rounds), one of six
 Round 8 returned the variant, round 9 isolated that box, and P1 to P5 held. An earlier run with five drifted boxes returned in
 round 10. Such harm is too small for an alarm, and a round of 30 s has only one routine trial.
 
-## What remains
+### Why they went
 
 - A box whose weight and norms look honest is no suspect, and can repeat its harm after each return. We measured that case
   before the heads' norm was added: 21% wrong with four boxes, and a rise from 13% to 19% with twelve. An update that is

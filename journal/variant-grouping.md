@@ -1,0 +1,44 @@
+# Grouping boxes by drift
+
+## The problem
+
+The close grouped founders by their inputs in one place and by their sketches in another. A third rule forked a variant's last boxes, with its own
+order of eviction, and nothing could undo that fork. Checkpoints took numbers too. Independent tests (by models) found a fault at each seam.
+
+## The decision
+
+One function, `find_drifts`, partitions updates by a signature with an input part and a label part. Founding, splitting and merging call it, and one order gives out numbers.
+
+We wanted one distance over both parts. The label part cannot carry one: founders of one tilt have cosines of 0.46 to 0.64, and a round later 0.00 to 0.09, where two
+tilts have 0.00. So it separates founders, and cannot place a later box. A trial does that with about ten labels, and stays. We did not build a label part that a box could compare by itself.
+
+## Class mixes
+
+Six boxes with one drift and strongly skewed class mixes were split in 28 of 50 synthetic draws. Their cosines between the two sides spread by 0.13 to 0.37, and those of two simulated
+tilts by 0.015, which is the sketch's own noise. The bisection chooses the split that hides most of the spread, so a fixed multiple of it was too lax for few pairs. With a
+multiple that falls with the number of pairs, none of the 50 splits.
+
+## A faulty founder
+
+Giving its own variant to every certain box that disagreed with the others failed: the first updates of one drift can be nearly orthogonal, and six boxes ended on four private variants.
+Now a box leaves only a group that agrees clearly, with a median cosine over 0.15, and only if it has under 0.15 of that.
+
+## A variant's last boxes
+
+One or two boxes cannot step a public variant, so they continue it in private. Each trigger that we tried also split healthy variants for good: counting rounds did so in a rolling
+restart (2 of 2 runs), and counting a box's rejections did after an absence of three rounds. A box that is away equals one that has left, so no trigger is right.
+The fork is now reversible. It records its `origin`, and as soon as three boxes train either model, their updates count in the public one. The private steps are then lost, since they would be revealed.
+A rejected update's labels count later, so the fork also waits one round longer.
+
+That replaced a special order of eviction. With four numbers, boxes that returned to a night one by one had evicted every unused variant, and forbidding that left the second box with `no_free_variant`.
+Now at most two continuations of a variant are in use. Founders with no signature may be boxes of 0.4.0, so they prefer the first four numbers, and take another in place of a rejection.
+
+With all eight in use, one or two alarmed boxes are still rejected. Counting them in their parent took healthy boxes from 7% to 16% wrong beside a box with wrong labels.
+In a model's simulation, sixteen numbers gained 0.3 and 0.0 points over four.
+
+## Merging
+
+A merged variant cannot start from a private one, or from the mean of two: a pair could subtract its own weights, and get the other's steps. We tried to found it from the stable model with the private variants'
+updates, on two pairs and five drifts. The first box's error rose from 21-29% to 68-77% for a round, and after eight rounds it was at most 2 points lower than with no merge.
+
+So private variants are withdrawn only if their inputs show the drift, since the public variant then also serves every bus that has no label. For a drift that only labels show, the merge costs more than it gains.
