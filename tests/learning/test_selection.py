@@ -10,7 +10,15 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.trials import Trial, TrialResult, TrialScore
 from mirabel.scheduling.detection import SCORE_MAX
-from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
+from tests.support import selection
+from tests.support.selection import DAY, FOG, NIGHT, create_offer, draw_frames
+
+
+class Box(selection.Box):
+    def add_frames(self, camera, brightness, count=8):
+        # The time limits below were set for the sequence of labels that this draw leaves.
+        self.generator.normal(size=(count, 768))
+        super().add_frames(camera, brightness, count)
 
 
 def meet_night(*variants, **options):
@@ -93,10 +101,10 @@ def test_camera_that_moved_without_labels_is_tried_when_they_arrive(stable_error
 
 @pytest.mark.parametrize(("cameras", "expected_count"), [((0, 1), 4), ((ALL_TASKS_CAMERA,), 0)])
 def test_undecided_trials_of_one_camera_are_30_s_apart_and_need_its_route(cameras, expected_count):
-    offer = replace(create_offer(1, task_indices=(0, 1)), error_rates=(1.0, 1.0))
+    offer = replace(create_offer(1, task_indices=(0, 1)), error_rates=(0.6, 0.6))
     box = Box(offer, start_variant=1, tasks=(0, 1) * 8)
     box.cameras = cameras
-    assert box.run(100, [1.0, 1.0]) == 1
+    assert box.run(100, [0.6, 0.6]) == 1
     times_s = [trial.created_at_s for trial in box.trials if len(trial.task_indices) == 1]
     assert len(times_s) == expected_count
 
@@ -191,12 +199,29 @@ def test_a_model_that_is_a_little_worse_does_not_tie():
 def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins():
     box = Box(create_offer(1), start_variant=1)
     assert box.run(20, [0.02, 0.9]) == 0
-    assert Box(create_offer(1), start_variant=1).run(60, [1.0, 1.0]) == 1  # it is still drifted
+    assert Box(create_offer(1), start_variant=1).run(60, [0.6, 0.6]) == 1  # it is still drifted
+    # The stable model is far better, and the alarm keeps the drift out of it.
+    box = Box(create_offer(1), start_variant=1)
+    assert (box.run(60, [0.6, 1.0]), box.selector.get_focus().is_alarmed) == (0, True)
+
+
+@pytest.mark.parametrize(("error_rates", "expected"), [([0.0, 1.0], 0), ([0.7, 0.2], 1)])
+def test_four_labels_end_a_harmful_variant_whose_drift_has_no_signature(error_rates, expected):
+    variants = []
+    for seed in range(5):
+        box = Box(create_offer(1), start_variant=1, seed=seed)
+        for _ in range(4):
+            box.tasks = (0,)
+            box.run(1, error_rates)
+            box.tasks = ()
+            box.run(15, error_rates)
+        variants.append(box.selector.variant)
+    assert variants == [expected] * 5
 
 
 def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
     box = Box(create_offer(1, 3), create_offer(2, 30))
-    assert box.run(45, [0.7, 0.2, 0.2], has_compute=False) == 2
+    assert box.run(30, [0.7, 0.2, 0.2], has_compute=False) == 2
     assert box.run(60, [0.1, 0.2, 0.9], has_compute=False) == 2
     assert box.take_reasons() == ["untested"]
 
@@ -620,7 +645,7 @@ def test_a_box_that_loses_a_private_variant_returns_to_its_public_parent_with_no
 def test_drift_in_the_first_round_of_a_variant_raises_an_alarm(seed):
     box = Box(replace(create_offer(1), error_rates=()), start_variant=1, seed=seed)
     for error_rate in (0.1, 0.7):
-        box.run(90, [1.0, error_rate], has_compute=False)
+        box.run(60, [1.0, error_rate], has_compute=False)
     assert box.selector.alarms.list_tasks() == (0,)
 
 

@@ -5,7 +5,7 @@ The server copies a sampled frame and computes nothing. The agent and the traine
 
 import math
 import mmap
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -61,6 +61,12 @@ class CameraTable:
         self._intervals = [-1] * _CAMERA_COUNT  # the server's: that of each camera's last sample
         self._read_counts = [0] * _CAMERA_COUNT
 
+    def reserve_names(self, names: Mapping[int, str]) -> None:
+        """Give cameras their indices of an earlier boot. Call this before the server starts."""
+        for camera in names.keys() & NAMED_CAMERAS:
+            self._names[camera] = names[camera].encode()
+            self._cameras_by_name[names[camera]] = camera
+
     # Called in the server.
 
     def record_request(self, name: str, task_indices: tuple[int, ...], now_s: float) -> int | None:
@@ -87,9 +93,9 @@ class CameraTable:
             self._write_counts[camera] = count + 1
 
     def _add_camera(self, name: str, now_s: float) -> int | None:
-        camera = min(NAMED_CAMERAS, key=self._request_times_s.__getitem__)
+        camera = min(NAMED_CAMERAS, key=lambda x: (self._request_times_s[x], bool(self._names[x])))
         if old_name := self._names[camera].decode():
-            if now_s < self._request_times_s[camera] + REPLACEMENT_TIMEOUT_S:
+            if (time_s := self._request_times_s[camera]) and now_s < time_s + REPLACEMENT_TIMEOUT_S:
                 return None
             self._cameras_by_name.pop(old_name, None)
         self._names[camera], self._task_masks[camera] = name.encode(), 0
@@ -98,12 +104,16 @@ class CameraTable:
 
     # Called in the agent or the trainer.
 
+    def get_name(self, camera: int) -> str:
+        name: str = self._names[camera].decode(errors="replace")  # it may be half written
+        return name
+
     def list_cameras(self) -> list[CameraActivity]:
         """Return the cameras that have sent a request since the boot."""
         return [
             CameraActivity(
                 camera,
-                self._names[camera].decode(errors="replace"),  # it may be half written
+                self.get_name(camera),
                 self._task_masks[camera],
                 time_s,
                 self._failure_times_s[camera],

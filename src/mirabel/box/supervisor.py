@@ -20,6 +20,7 @@ from mirabel.box.quota_pacer import QuotaPacer
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import find_log_end
+from mirabel.box.storage.models import read_camera_names
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.trainer import run_trainer
 from mirabel.common.cores import restrict_cores_to_quota
@@ -170,7 +171,7 @@ def run_box(
         stack.callback(os.close, lock_descriptor)
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
         stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
-        shared_state = SharedState(model)
+        shared_state = create_shared_state(model, config.data_dir)
         exiting: list[_Child] = []
         while _run_children(
             config, model, shared_state, hooks, lock_descriptor, on_processes_changed, exiting
@@ -179,10 +180,16 @@ def run_box(
             # stays, so the new server needs no coordinator and serves no older version.
             announcement = shared_state.get_announcement()
             os.close(shared_state.announcement_descriptor)
-            shared_state = SharedState(model)
+            shared_state = create_shared_state(model, config.data_dir)
             shared_state.follows_hang = True
             if announcement is not None:
                 shared_state.announce_model(*announcement)
+
+
+def create_shared_state(model: Model, data_dir: Path) -> SharedState:
+    shared_state = SharedState(model)
+    shared_state.cameras.reserve_names(read_camera_names(data_dir))
+    return shared_state
 
 
 def _run_children(

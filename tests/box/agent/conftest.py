@@ -5,7 +5,7 @@ import pytest
 from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.main import serve_agent
 from mirabel.box.hooks import BoxHooks
-from mirabel.box.shared_state import SharedState
+from mirabel.box.supervisor import create_shared_state
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader
 from mirabel.wire.client import CoordinatorClient
@@ -39,7 +39,8 @@ class AgentDriver(BoxHooks):
         return RecordingClient(*arguments)
 
     async def boot(self, **options):
-        self.state, self.channel = SharedState(self.fleet.model), TrainerChannel()
+        self.state = create_shared_state(self.fleet.model, self.data_dir)
+        self.channel = TrainerChannel()
         await self.restart_agent(**options)
 
     async def restart_agent(self, **options):

@@ -12,8 +12,10 @@ from mirabel.box.agent import model_planner
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.variants.signatures import create_reference, describe_frames, encode_signature
 from mirabel.learning.variants.trials import TrialResult, TrialScore
-from mirabel.wire.boxes import DriftStatus, VariantPointer
+from mirabel.wire.boxes import CameraStatus, DriftStatus, VariantPointer
 from tests.support.waiting import wait_until_async
+
+BRIGHT, DARK = 170, 80
 
 
 @pytest.fixture(autouse=True)
@@ -255,27 +257,66 @@ async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_othe
     assert box.state.get_announcement().stable_cameras == expected
 
 
+class Cameras:
+    """Version 3 has a variant for dark frames."""
+
+    def __init__(self, box, fleet):
+        self._box, self._generator = box, np.random.default_rng(0)
+        reference = create_reference(describe_frames(self._draw_frames(BRIGHT, 500)).statistics)
+        statistics = describe_frames(self._draw_frames(DARK, 50)).statistics
+        first = fleet.commit_version({0: 0, 1: 0})
+        self.offer = replace(first.variants[0], signature=encode_signature(statistics.mean(axis=0)))
+        fleet.add_version(first.digest, variants=(self.offer,), input_reference=reference)
+
+    def send_frame(self, brightness, name=""):
+        """Return the variant that answers it."""
+        state, now_s = self._box.state, time.monotonic()
+        camera = state.cameras.record_request(name, (0,), now_s)
+        state.cameras.add_frame(camera, self._draw_frames(brightness, 1).tobytes(), now_s)
+        announcement = state.get_announcement()
+        return 0 if camera in announcement.stable_cameras else announcement.variant
+
+    def _draw_frames(self, brightness, count):
+        return self._generator.normal(brightness, 20, (count, 6, 8)).astype(np.uint8)
+
+
 async def test_camera_follows_its_inputs_after_a_boot_with_no_coordinator(box, fleet):
-    generator = np.random.default_rng(0)
-
-    def draw_frames(brightness, count):
-        return generator.normal(brightness, 20, (count, 6, 8)).astype(np.uint8)
-
-    def is_served_by(brightness, variant):
-        now_s = time.monotonic()
-        box.state.cameras.record_request("", (0,), now_s)
-        box.state.cameras.add_frame(0, draw_frames(brightness, 1).tobytes(), now_s)
-        return box.state.get_announcement().variant == variant
-
-    reference = create_reference(describe_frames(draw_frames(170, 500)).statistics)
-    signature = encode_signature(describe_frames(draw_frames(80, 50)).statistics.mean(axis=0))
-    first = fleet.commit_version({0: 0, 1: 0})
-    variants = (replace(first.variants[0], signature=signature),)
-    fleet.add_version(first.digest, variants=variants, input_reference=reference)
+    cameras = Cameras(box, fleet)
     await box.wait_for_version(3)
-    await wait_until_async(lambda: is_served_by(80, 1))
+    await wait_until_async(lambda: cameras.send_frame(DARK) == 1)
     fleet.set_mode("unavailable")
     await box.boot(version_floor_file=box.config.version_floor_file)
     await box.wait_for_version(3, variant=1)
-    await wait_until_async(lambda: is_served_by(170, 0))
-    await wait_until_async(lambda: is_served_by(80, 1))
+    await wait_until_async(lambda: cameras.send_frame(BRIGHT) == 0)
+    await wait_until_async(lambda: cameras.send_frame(DARK) == 1)
+
+
+async def test_clean_named_camera_gets_the_stable_model_from_its_first_frame_after_a_boot(
+    box, fleet
+):
+    cameras = Cameras(box, fleet)
+
+    def send_frames(**brightnesses):
+        return [cameras.send_frame(item, name) for name, item in brightnesses.items()]
+
+    await box.wait_for_version(3)
+    await wait_until_async(lambda: send_frames(door=BRIGHT, road=DARK) == [0, 1])
+    await box.boot(version_floor_file=box.config.version_floor_file)
+    await box.wait_for_version(3, variant=1)
+    for _ in range(10):  # in the other order, since that assigns a new camera's index
+        assert send_frames(road=DARK, door=BRIGHT) == [1, 0]
+        await asyncio.sleep(0.05)
+    await wait_until_async(lambda: send_frames(road=DARK, door=DARK) == [1, 1])
+
+
+async def test_camera_is_drifted_while_its_variant_cannot_be_downloaded(box, fleet, caplog):
+    cameras = Cameras(box, fleet)
+    for path in [path for path in fleet.files if cameras.offer.digest in path]:
+        del fleet.files[path]
+    await box.wait_for_version(3)
+    await wait_until_async(
+        lambda: cameras.send_frame(DARK) == 0 and "model_install_failed" in caplog.messages
+    )
+    count = len(fleet.reports)
+    await wait_until_async(lambda: cameras.send_frame(DARK) == 0 and fleet.reports[count + 1 :])
+    assert fleet.reports[-1].drift.cameras == (CameraStatus(0, "drifted", 0),)

@@ -58,6 +58,7 @@ class DriftRecorder:
         for index, previous in self._camera_states.items():
             camera = selector.inputs.cameras[index]
             is_drifted = camera.is_unmatched or camera.is_confirmed
+            is_drifted |= camera.is_drifted and index in selector.waiting_cameras
             current = camera.monitor.find_fault(now_s) or ("drifted" if is_drifted else "ok")
             if current != previous:
                 self._camera_states[index] = current

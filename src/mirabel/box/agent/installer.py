@@ -138,7 +138,9 @@ class ModelInstaller:
         if selected.pointer:
             self.planner.offer_pointer(selected.pointer)
         if selected.stable and self._store.is_intact(selected.stable):
-            self.planner.restore_stable_cameras(selected.stable, selected.stable_task_indices)
+            get_name, names = self._context.shared_state.cameras.get_name, selected.camera_names
+            cameras = (x for x in selected.stable_task_indices if get_name(x) == names.get(x, ""))
+            self.planner.restore_stable_cameras(selected.stable, cameras)
 
     async def _install_models(self) -> None:
         context = self._context
@@ -300,7 +302,9 @@ class ModelInstaller:
         with contextlib.suppress(OSError):
             self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
         stable, tasks = self.planner.get_stable_cameras()
-        selection = Selection(1, file, stable, tasks, self.planner.create_stored_pointer())
+        get_name = self._context.shared_state.cameras.get_name
+        names = {index: name for index in tasks if (name := get_name(index))}
+        selection = Selection(1, file, stable, tasks, self.planner.create_stored_pointer(), names)
         if self._floor and file.version > self._get_announced_version():
             try:
                 await self._context.disk.run(self._raise_floor, self._floor, selection)

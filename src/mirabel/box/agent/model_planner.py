@@ -41,17 +41,15 @@ class ModelPlanner:
         # The box may have served this version.
         self.minimum_version = max((file.version for file in self.files), default=0)
         self.pointer: ModelPointer | None = None  # the newest version that the box knows of
-        self._restored_task_indices: frozenset[int] = frozenset()
+        self._restored_cameras: frozenset[int] = frozenset()
 
-    def restore_stable_cameras(self, stable: ModelFile, task_indices: Iterable[int]) -> None:
+    def restore_stable_cameras(self, stable: ModelFile, cameras: Iterable[int]) -> None:
         """Keep an earlier agent's clean cameras until the box moves to another variant.
 
         A new selector knows no camera, and without coverage not even the variant's tasks.
         """
-        # A named camera may have another index now.
-        routes = frozenset(index for index in task_indices if index <= ALL_TASKS_CAMERA)
-        self.candidates[STABLE], self._restored_task_indices = stable, routes
-        self.selector.restored_clean_tasks = self._restored_task_indices
+        self.candidates[STABLE], self._restored_cameras = stable, frozenset(cameras)
+        self.selector.restored_clean_cameras = self._restored_cameras
 
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
@@ -107,9 +105,9 @@ class ModelPlanner:
         return ModelFile(pointer.version, STABLE, pointer.digest) if is_needed else None
 
     def _list_stable_tasks(self, selector: VariantSelector) -> tuple[int, ...]:
-        restored = self._restored_task_indices - selector.task_indices
-        if selector.task_indices:
-            restored -= {ALL_TASKS_CAMERA}
+        restored = self._restored_cameras - selector.task_indices
+        if selector.task_indices:  # it has taken over the others
+            restored = frozenset(index for index in restored if index < ALL_TASKS_CAMERA)
         return tuple(sorted(restored.union(selector.stable_cameras)))
 
     def is_worth_finishing(self, fetch: Fetch) -> bool:
@@ -172,7 +170,7 @@ class ModelPlanner:
         held = [item for item in (*self.candidates.values(), self.installed, file) if item]
         if not fetch.is_candidate:
             if self.installed is None or file.variant != self.installed.variant:
-                self._restored_task_indices = frozenset()
+                self._restored_cameras = frozenset()
             self.installed, self.minimum_version = file, file.version
         self.candidates = {
             item.variant: item

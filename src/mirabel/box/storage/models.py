@@ -33,6 +33,7 @@ from mirabel.learning.variants.cameras import NAMED_CAMERAS
 
 logger = logging.getLogger(__name__)
 
+_SELECTION_FILE_NAME = "selection.json"
 # A base file lives for months. Its damage should be repaired before a boot without coverage.
 BASE_VERIFICATION_INTERVAL_S = 86_400
 
@@ -54,6 +55,16 @@ class Selection(msgspec.Struct, frozen=True):
     stable_task_indices: tuple[Annotated[int, msgspec.Meta(ge=0, lt=NAMED_CAMERAS.stop)], ...] = ()
     # Of that version, if it has variants. Cameras need it to follow their inputs offline.
     pointer: ModelPointer | None = None
+    # Of the named ones among those cameras, by index. They keep it after a boot.
+    camera_names: dict[int, str] = {}
+
+
+def read_camera_names(data_dir: Path) -> dict[int, str]:
+    """The agent reports a file that cannot be read."""
+    with contextlib.suppress(OSError, ValueError):
+        content = (data_dir / _SELECTION_FILE_NAME).read_bytes()
+        return msgspec.json.decode(content, type=Selection).camera_names
+    return {}
 
 
 def get_model_path(data_dir: Path, file: ModelFile) -> Path:
@@ -81,7 +92,7 @@ class ModelStore:
     def __init__(self, data_dir: Path) -> None:
         self._data_dir = data_dir
         self._directory = data_dir / "models"
-        self._selection_path = data_dir / "selection.json"
+        self._selection_path = data_dir / _SELECTION_FILE_NAME
         self._verified_times_s: dict[str, float] = {}  # of the base files, by digest
         self._base_digests: dict[ModelFile, str | None] = {}  # from verified content
         create_directory(self._directory)

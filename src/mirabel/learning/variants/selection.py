@@ -16,7 +16,7 @@ from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
-from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
 from mirabel.learning.variants.input_matching import Camera, InputMatcher, select_one_drift
 from mirabel.learning.variants.late_labels import (
     LabelFilter,
@@ -42,6 +42,8 @@ _CORRECT_LABEL_COUNT_MIN, _CORRECT_ERROR_RATE_MAX = 6, 0.2
 _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
 # For each trial of a task that moved with no evidence of its own, or whose inputs give none.
 _TASK_TRIAL_LABEL_COUNT = 16
+# Where labels are that scarce, the stable model is also tried on those so far, from this many on.
+_EARLY_TRIAL_LABEL_COUNT = 3
 
 Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn", "late_labels"]
 SWITCH_REASONS: tuple[Reason, ...] = get_args(Reason)
@@ -78,7 +80,8 @@ class VariantSelector:
         self.alarms = TaskAlarms()
         self.version, self.variant = 0, STABLE  # of the served model
         self.task_indices = frozenset[int]()  # the tasks that need that variant
-        self.restored_clean_tasks = frozenset[int]()  # that did not need it before this boot
+        self.restored_clean_cameras = frozenset[int]()  # that did not need it before this boot
+        self.waiting_cameras = frozenset[int]()  # their inputs match a variant that they lack
         self.trial: Trial | None = None  # until `record_trial`
         self._switches: list[Switch] = []
         self._task_count = task_count
@@ -104,6 +107,8 @@ class VariantSelector:
         self._tried_tasks: tuple[int, ...] = ()  # whose present alarm has had a trial
         self._tried_at_s, self._untried_label_count = now_s, 0  # of drifted tasks, since then
         self._switched_at_s = now_s
+        self._early_trial: Trial | None = None  # the last
+        self._early_label_count = 0  # its `_untried_label_count`
         self._task_trial: Trial | None = None  # of one assumed task, if running or undecided
 
     @property
@@ -132,6 +137,7 @@ class VariantSelector:
     def stable_cameras(self) -> tuple[int, ...]:
         """`stable_routes`, and the other cameras that the variant must not answer."""
         others = {key for key in self._cameras if self.get_camera_model(key) == STABLE}
+        others |= self._clean_cameras  # after a boot, some have sent no frame yet
         others = {key for key in others if key >= ALL_TASKS_CAMERA or key in self.task_indices}
         if not self.task_indices:
             others.add(ALL_TASKS_CAMERA)
@@ -197,11 +203,13 @@ class VariantSelector:
                 since_s = math.inf if is_booting else min(onsets_s, default=-math.inf)
                 tasks = self._select_tasks(variant, since_s)
                 if is_booting:
-                    tasks -= self.restored_clean_tasks
+                    tasks -= self.restored_clean_cameras
                 tasks = tasks or self._list_variant_tasks(variant)
                 is_late = self._late_variant is not None
                 switch = Switch(variant, frozenset() if is_late else tasks, reason)
             self._apply_switch(switch, switch.task_indices | self.task_indices, now_s)
+            if is_booting:
+                self._clean_cameras |= self.restored_clean_cameras.intersection(NAMED_CAMERAS)
 
     def observe_frames(self, camera: int, times_s: Array, frames: Array) -> None:
         """Open a named camera with `inputs.open_camera` first."""
@@ -277,6 +285,10 @@ class VariantSelector:
             or item.error_rate <= error_rate_max
             or item.z_score >= _Z_SCORE_MIN
         ]
+        if trial == self._early_trial:
+            if any(x.z_score >= _Z_SCORE_MIN and x.error_rate <= error_rate_max for x in scores):
+                self._request_variant(STABLE, trial, "labels", now_s)
+            return
         if trial == self._task_trial:
             (task,) = trial.task_indices
             if any(score.z_score >= 0 for score in scores):
@@ -307,6 +319,9 @@ class VariantSelector:
         if self._requested is None and any(models[key] != item for key, item in matches.items()):
             self._follow_matches(matches, now_s)
         self._assign_cameras_without_view()
+        self.waiting_cameras = frozenset(
+            key for key, item in matches.items() if item not in (STABLE, self.get_camera_model(key))
+        )
         # Only the drift of the model that the box trains can be learned.
         unmatched = [
             camera
@@ -403,7 +418,15 @@ class VariantSelector:
         is_due = now_s >= self._tried_at_s + _TRIAL_INTERVAL_S and self.trial is None
         is_confirmed = bool(self._list_confirmed_cameras())
         label_count_min = TRIAL_ROW_COUNT if is_confirmed or tasks else _TASK_TRIAL_LABEL_COUNT
-        is_due &= self._untried_label_count >= label_count_min
+        label_count = self._untried_label_count
+        if is_due and not (is_stable or is_confirmed or tasks or self._tried_tasks):
+            is_new = max(self._early_label_count + 1, _EARLY_TRIAL_LABEL_COUNT) <= label_count
+            if is_new and label_count < label_count_min:
+                self.trial = Trial(
+                    self.version, (STABLE,), tuple(served_tasks), self._tried_at_s, now_s
+                )
+                self._early_trial, self._early_label_count = self.trial, label_count
+        is_due &= label_count >= label_count_min
         if tasks != self._tried_tasks:
             self._tried_tasks, self.trial, is_due = tasks, None, bool(tasks)
         if self.trial and is_stable and is_certain and now_s >= self._tried_at_s + _TRIAL_TIMEOUT_S:
@@ -423,7 +446,7 @@ class VariantSelector:
             variants += [variant for variant in larger if variant not in self._beaten_variants]
         if variants:
             self.trial = Trial(self.version, tuple(variants), tasks, since_s, now_s)
-        self._tried_at_s, self._untried_label_count = now_s, 0
+        self._tried_at_s, self._untried_label_count, self._early_label_count = now_s, 0, 0
 
     def _plan_task_trial(self, now_s: float) -> None:
         """Try the stable model on one assumed task. A drifted task hides it in a joint trial."""
