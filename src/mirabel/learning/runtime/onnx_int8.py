@@ -14,6 +14,7 @@ import numpy as np
 import onnx
 
 from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.runtime import int8_kernels
 from mirabel.learning.runtime.int8_names import match_activations, match_layers
 from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession, list_used_nodes
 
@@ -42,6 +43,17 @@ class _Layer(NamedTuple):
     node: onnx.NodeProto
     tensor_names: list[str]  # the kernel, which is `[outputs, ...]`, and any bias
     normalization: onnx.NodeProto | None = None  # a batch normalisation that is folded into it
+
+
+_Step = tuple[str, Iterable[str], dict[str, Any]]  # an operator, further inputs, and attributes
+
+
+class _Layouts(NamedTuple):
+    """The changes of shape around a convolution of `rank`, on values with their channels last."""
+
+    before: _Step
+    after: _Step
+    rank: int
 
 
 def create_int8_session(
@@ -106,6 +118,7 @@ class Int8Graph:
         if missing := set(self.range_names.values()) - ranges.keys():
             raise ValueError(f"the INT8 ranges lack the activation {min(missing)}")
         builder = _GraphBuilder(
+            self._graph,
             weights,
             {key: ranges[name] for key, name in self.range_names.items()},
             calibration.format_version > 1,
@@ -179,7 +192,10 @@ class Int8Graph:
 class _GraphBuilder:
     """Writes the QuantizeLinear and DequantizeLinear pairs that the runtime fuses into kernels."""
 
-    def __init__(self, weights: Weights, ranges: Ranges, diffuses_errors: bool) -> None:
+    def __init__(
+        self, graph: OnnxGraph, weights: Weights, ranges: Ranges, diffuses_errors: bool
+    ) -> None:
+        self._graph = graph
         self.nodes: list[onnx.NodeProto] = []
         self.constants: list[onnx.TensorProto] = []
         self.tensors: dict[str, Array] = {}
@@ -224,48 +240,72 @@ class _GraphBuilder:
         scales_min = np.maximum(np.abs(bias) / input_scale / 2**30, np.float32(1e-20))
         levels, scales = _round_kernel(kernel, gain, scales_min, self._diffuses_errors)
         output = (normalization or node).output[0]
-        is_batched = (
-            levels.ndim == 4
-            and levels.nbytes > _CACHED_KERNEL_BYTES_MAX
-            and "pads" in _get_attributes(node)
-        )
-        if is_batched:
-            levels = levels[:, :, None]
-        if node.op_type == "MatMul":
-            operands = [self._add_levels(f"{output}/weight", levels.T.copy(), scales, axis=1)]
-        else:
-            bias_levels = np.rint(bias / (scales * input_scale)).astype(np.int32)
-            operands = [
-                self._add_levels(f"{output}/weight", levels, scales),
-                self._add_levels(f"{output}/bias", bias_levels, scales * input_scale),
-            ]
         copy = onnx.NodeProto()
         copy.CopyFrom(node)
-        copy.input[1:], copy.output[0] = operands, output
-        if is_batched:
-            self._add_batch_convolution(copy, rounded_name)
+        if node.op_type == "MatMul":
+            copy.input[1] = self._add_levels(f"{output}/weight", levels.T.copy(), scales, axis=1)
+            self.add_node(copy)
+            return
+        bias_levels = np.rint(bias / (scales * input_scale)).astype(np.int32)
+        attributes, layouts = _get_attributes(node), None
+        if zero_point := int8_kernels.choose_zero_point(levels):
+            levels += zero_point
+        if levels.ndim == 4 and levels.nbytes > _CACHED_KERNEL_BYTES_MAX and "pads" in attributes:
+            levels = levels[:, :, None]
+            attributes, layouts = self._plan_batch_as_depth(output, attributes)
+        elif int8_kernels.has_blocked_form(levels, attributes) and self._has_blocks(node.input[0]):
+            layouts = self._plan_blocks(output, *levels.shape[:2])
+            levels, attributes = int8_kernels.create_blocked_kernel(levels, attributes)
+            scales, bias_levels = np.tile(scales, 2), np.tile(bias_levels, 2)
+        copy.output[0], copy.input[1:] = (
+            output,
+            [
+                self._add_levels(f"{output}/weight", levels, scales, zero_point=zero_point),
+                self._add_levels(f"{output}/bias", bias_levels, scales * input_scale),
+            ],
+        )
+        if layouts:
+            self._add_reshaped_convolution(copy, attributes, layouts, rounded_name)
         else:
             self.add_node(copy)
 
-    def _add_batch_convolution(self, node: onnx.NodeProto, rounded_name: str) -> None:
-        """Add a 2-D convolution as a 3-D one whose depth is the batch."""
-        attributes, source, output = _get_attributes(node), node.input[0], node.output[0]
+    def _has_blocks(self, name: str) -> bool:
+        width = self._graph.infer_shape(name)[3:]
+        return bool(width and width[0] and not width[0] % int8_kernels.BLOCK_WIDTH)
+
+    def _plan_batch_as_depth(
+        self, output: str, attributes: dict[str, Any]
+    ) -> tuple[dict[str, Any], _Layouts]:
+        """Write a 2-D convolution as a 3-D one whose depth is the batch."""
         attributes |= {
             name: [1, *attributes[name]] for name in ("dilations", "kernel_shape", "strides")
         }
         attributes["pads"] = [0, *attributes["pads"][:2], 0, *attributes["pads"][2:]]
-        axes = f"{output}/axes"
-        self.constants.append(onnx.numpy_helper.from_array(np.zeros(1, np.int64), axes))
+        axes = self._add_integers(f"{output}/axes", [0])
+        return attributes, _Layouts(("Unsqueeze", [axes], {}), ("Squeeze", [axes], {}), rank=5)
+
+    def _plan_blocks(self, output: str, output_count: int, channel_count: int) -> _Layouts:
+        counts = {"blocks": int8_kernels.BLOCK_WIDTH * channel_count, "pixels": output_count}
+        before, after = (
+            self._add_integers(f"{output}/{name}", [0, 0, -1, count])
+            for name, count in counts.items()
+        )
+        return _Layouts(("Reshape", [before], {}), ("Reshape", [after], {}), rank=4)
+
+    def _add_reshaped_convolution(
+        self, node: onnx.NodeProto, attributes: dict[str, Any], layouts: _Layouts, rounded_name: str
+    ) -> None:
+        source, output, rank = node.input[0], node.output[0], layouts.rank
         # The runtime's kernels take channels last, so these transposes cancel against its own.
-        steps: list[tuple[str, Iterable[str], dict[str, Any]]] = [
+        steps: list[_Step] = [
             ("Transpose", [], {"perm": [0, 2, 3, 1]}),
-            ("Unsqueeze", [axes], {}),
-            ("Transpose", [], {"perm": [0, 4, 1, 2, 3]}),
+            layouts.before,
+            ("Transpose", [], {"perm": [0, rank - 1, *range(1, rank - 1)]}),
             ("DequantizeLinear", _get_parameter_names(source), {}),
             ("Conv", node.input[1:], attributes),
             ("QuantizeLinear", _get_parameter_names(rounded_name), {}),
-            ("Transpose", [], {"perm": [0, 2, 3, 4, 1]}),
-            ("Squeeze", [axes], {}),
+            ("Transpose", [], {"perm": [0, *range(2, rank), 1]}),
+            layouts.after,
             ("Transpose", [], {"perm": [0, 3, 1, 2]}),
             ("DequantizeLinear", _get_parameter_names(rounded_name), {}),
         ]
@@ -277,9 +317,16 @@ class _GraphBuilder:
             )
         self.round_activations([output])
 
-    def _add_levels(self, name: str, levels: Array, scales: Array, axis: int = 0) -> str:
+    def _add_integers(self, name: str, values: list[int]) -> str:
+        self.constants.append(onnx.numpy_helper.from_array(np.array(values, np.int64), name))
+        return name
+
+    def _add_levels(
+        self, name: str, levels: Array, scales: Array, axis: int = 0, zero_point: int = 0
+    ) -> str:
         self.tensors[f"{name}/q"] = levels
-        parameters = self._add_parameters(name, scales, np.zeros(len(scales), levels.dtype))
+        zero_points = np.full(len(scales), zero_point, levels.dtype)
+        parameters = self._add_parameters(name, scales, zero_points)
         self.nodes.append(
             onnx.helper.make_node("DequantizeLinear", [f"{name}/q", *parameters], [name], axis=axis)
         )

@@ -28,6 +28,11 @@ class OnnxGraph:
         self.proto = onnx.load_from_string(content)
         self.tensor_names = [entry.name for entry in self.proto.graph.input[1:]]
         del self.proto.graph.input[1:]
+        self._content = content
+
+    def infer_shape(self, name: str) -> list[int]:
+        """An unknown size is 0, and an unknown shape is empty."""
+        return _infer_shapes(self._content).get(name, [])
 
     def create_session(
         self, weights: Weights, thread_count: int, is_optimized: bool = True
@@ -98,6 +103,15 @@ def list_used_nodes(nodes: Sequence[onnx.NodeProto], output_name: str) -> list[o
             used_names.update(node.input)
             used_nodes.append(node)
     return used_nodes[::-1]
+
+
+@functools.lru_cache(maxsize=2)
+def _infer_shapes(content: bytes) -> dict[str, list[int]]:
+    graph = onnx.shape_inference.infer_shapes(content).graph
+    return {
+        value.name: [size.dim_value for size in value.type.tensor_type.shape.dim]
+        for value in (*graph.input, *graph.value_info)
+    }
 
 
 @functools.cache
