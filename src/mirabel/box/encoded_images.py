@@ -6,13 +6,12 @@ segments that determine the pixels, and the orientation.
 """
 
 import contextlib
+import functools
 import itertools
 import math
 import struct
 import zlib
 from dataclasses import dataclass, field
-
-import numpy as np
 
 # Pillow would import these during the first request.
 from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa: F401
@@ -21,6 +20,7 @@ from mirabel.common.errors import InputError
 from mirabel.learning.datasets import jpeg, jpeg_padding, png
 from mirabel.learning.datasets.images import (
     check_pixel_count,
+    decode_colour_jpeg,
     decode_image,
     open_image,
     read_xmp_orientation,
@@ -31,6 +31,8 @@ PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
 _JPEG_SEGMENT_COUNT_MAX = 256
 _JPEG_TABLE_BYTES_MAX = 8192
+_SCAN_HEADER_BYTES_MAX = 16  # with four channels
+_CACHED_HEADER_COUNT, _CACHED_HEADER_BYTES_MAX = 64, 4096
 _XMP_SEGMENT_START = b"http://ns.adobe.com/xap/1.0/\0"
 _COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
 
@@ -49,13 +51,27 @@ Image.preinit()
 
 
 @dataclass(slots=True)
+class _JpegHeader:
+    content: bytes = b""  # without metadata, up to the data of the first scan
+    byte_count: int = 0  # of the original
+    width: int = 0
+    height: int = 0
+    byte_ns: int = 0
+    is_colour: bool = False
+    is_motion_jpeg: bool = False
+    exif: bytes = b""
+    xmp: bytes = b""
+
+
+@dataclass(slots=True)
 class _StrippedFile:
-    parts: list[memoryview]
+    parts: list[bytes | memoryview]
     width: int = 0
     height: int = 0
     decode_ns: float = 0.0  # the coefficients are upper fits, from journal/encoded-images.md
     exif: bytes = b""
     xmp: bytes = b""
+    colour_header: bytes = b""  # of a colour JPEG for a colour model, whose scans follow it
     texts: dict[bytes, tuple[bytes, bytes]] = field(default_factory=dict)  # chunk types and data
 
 
@@ -72,7 +88,7 @@ class EncodedImages:
 
     def add_file(self, content: bytes) -> None:
         if content.startswith(b"\xff\xd8\xff"):
-            file = _strip_jpeg(memoryview(content), self._input_shape)
+            file = _strip_jpeg(bytes(content), self._input_shape)
         elif content.startswith(_PNG_START) and len(content) >= _PNG_HEADER.size:
             file = _strip_png(memoryview(content))
         else:
@@ -85,54 +101,79 @@ class EncodedImages:
     def decode_rows(self) -> bytes:
         rows = []
         for file in self._files:
+            orientation = _read_orientation(file) if file.exif or file.xmp or file.texts else 1
+            if file.colour_header and not 2 <= orientation <= 8:
+                size, scans = (file.width, file.height), bytes(file.parts[1])
+                rows.append(decode_colour_jpeg(file.colour_header, scans, size, self._input_shape))
+                continue
             image = open_image(b"".join(file.parts), PIXEL_COUNT_MAX)
-            if 2 <= (orientation := _read_orientation(file)) <= 8:
+            if 2 <= orientation <= 8:
                 image.info["exif"] = _ORIENTATION_EXIF % orientation
             rows.append(decode_image(image, self._input_shape, self._fourth_channel).tobytes())
         return b"".join(rows)
 
 
-def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedFile:
-    file, byte_ns, is_motion_jpeg = _StrippedFile([content[:2]]), 0, False
-    segments = itertools.islice(jpeg.generate_segments(content), _JPEG_SEGMENT_COUNT_MAX)
+def _strip_jpeg(content: bytes, input_shape: tuple[int, ...]) -> _StrippedFile:
+    header_end = content.find(b"\xff\xda", 0, _CACHED_HEADER_BYTES_MAX) + _SCAN_HEADER_BYTES_MAX
+    try:  # a camera's frames have the same header
+        header = _strip_known_header(content[:header_end])
+    except InputError:  # also if that marker was a thumbnail's
+        header = _strip_jpeg_header(content)
+    scans = memoryview(content)[header.byte_count :]
+    file = _StrippedFile([header.content, scans], header.width, header.height)
+    file.exif, file.xmp = header.exif, header.xmp
+    # Each scan visits every block.
+    markers = jpeg_padding.list_markers(scans)
+    scan_count = 1 + markers.count(jpeg.START_OF_SCAN)
+    file.decode_ns = header.byte_ns * len(scans) + 0.5 * file.width * file.height * (1 + scan_count)
+    file.decode_ns += 8 * math.prod(jpeg.compute_reduced_size(file.width, file.height, input_shape))
+    # These files are decoded three times or twice, if libjpeg warns of their padding.
+    if header.is_motion_jpeg:
+        file.decode_ns = 3 * file.decode_ns + 500 * jpeg_padding.count_restart_markers(markers)
+    elif jpeg_padding.has_zero_padding(scans, markers):
+        file.decode_ns *= 2
+    if header.is_colour and input_shape[2:] == (3,):
+        file.colour_header = header.content
+    return file
+
+
+def _strip_jpeg_header(content: bytes) -> _JpegHeader:
+    view, header = memoryview(content), _JpegHeader()
+    parts: list[bytes | memoryview] = [view[:2]]
+    segments = itertools.islice(jpeg.generate_segments(view), _JPEG_SEGMENT_COUNT_MAX)
     for marker, start, end in segments:
-        data = content[start + jpeg.SEGMENT_HEADER_BYTES : end]
+        data = view[start + jpeg.SEGMENT_HEADER_BYTES : end]
         if marker == jpeg.START_OF_SCAN:
             break
-        if jpeg.is_motion_jpeg_segment(marker, content[start:end]):
-            is_motion_jpeg = True
-            file.parts.append(memoryview(jpeg.MOTION_JPEG_SEGMENT))
+        if jpeg.is_motion_jpeg_segment(marker, view[start:end]):
+            header.is_motion_jpeg = True
+            parts.append(jpeg.MOTION_JPEG_SEGMENT)
         elif marker < jpeg.APP0 or (
             marker in (jpeg.APP0, jpeg.APP14) and len(data) <= _COLOUR_SEGMENT_BYTES_MAX
         ):
-            file.parts.append(content[start:end])
+            parts.append(view[start:end])
         if marker in jpeg.START_OF_FRAME:
             if marker not in jpeg.HUFFMAN_DCT_FRAMES:  # a few bytes of those can take a second
                 raise InputError(
                     "the JPEG is lossless, hierarchical or arithmetic-coded, "
                     "expected baseline or progressive"
                 )
-            file.height, file.width = int.from_bytes(data[1:3]), int.from_bytes(data[3:5])
-            byte_ns = 10 if marker in jpeg.BASELINE_FRAMES else 40
+            header.height, header.width = int.from_bytes(data[1:3]), int.from_bytes(data[3:5])
+            header.byte_ns = 10 if marker in jpeg.BASELINE_FRAMES else 40
+            header.is_colour = bytes(data[:6:5]) == b"\x08\x03"  # its bits and channels
         elif marker == jpeg.APP1 and bytes(data[:6]) == b"Exif\0\0":
-            file.exif = file.exif or bytes(data)
+            header.exif = header.exif or bytes(data)
         elif marker == jpeg.APP1 and bytes(data[: len(_XMP_SEGMENT_START)]) == _XMP_SEGMENT_START:
-            file.xmp = bytes(data)
-    if marker != jpeg.START_OF_SCAN or sum(map(len, file.parts)) > _JPEG_TABLE_BYTES_MAX:
+            header.xmp = bytes(data)
+    if marker != jpeg.START_OF_SCAN or sum(map(len, parts)) > _JPEG_TABLE_BYTES_MAX:
         raise InputError("the image has too many segments or tables")
-    file.parts.append(content[start:])
-    # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
-    scans = np.frombuffer(file.parts[-1], np.uint8)
-    scan_count = int(np.count_nonzero((scans[:-1] == 0xFF) & (scans[1:] == jpeg.START_OF_SCAN)))
-    file.decode_ns = byte_ns * len(scans) + 0.5 * file.width * file.height * (1 + scan_count)
-    file.decode_ns += 8 * math.prod(jpeg.compute_reduced_size(file.width, file.height, input_shape))
-    # These files are decoded three times or twice, if libjpeg warns of their padding.
-    if is_motion_jpeg:
-        restart_count = jpeg_padding.count_restart_markers(file.parts[-1])
-        file.decode_ns = 3 * file.decode_ns + 500 * restart_count
-    elif jpeg_padding.has_zero_padding(file.parts[-1]):
-        file.decode_ns *= 2
-    return file
+    if end > min(len(content), start + _SCAN_HEADER_BYTES_MAX):
+        raise InputError("the JPEG's header is truncated or damaged")
+    header.content, header.byte_count = b"".join([*parts, view[start:end]]), end
+    return header
+
+
+_strip_known_header = functools.lru_cache(_CACHED_HEADER_COUNT)(_strip_jpeg_header)
 
 
 def _strip_png(content: memoryview) -> _StrippedFile:

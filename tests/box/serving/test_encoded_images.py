@@ -157,7 +157,9 @@ def decode_file(file, shape=SHAPE):
 )
 def test_decoder_gets_no_metadata(monkeypatch, file, expected):
     monkeypatch.setattr(encoded_images, "open_image", Mock(wraps=encoded_images.open_image))
-    decode_file(file)
+    images = encoded_images.EncodedImages(SHAPE[:2])  # colour JPEG for colour skips Pillow's parser
+    images.add_file(file)
+    images.decode_rows()
     assert encoded_images.open_image.call_args.args[0] == expected
 
 

@@ -11,7 +11,7 @@ from PIL.JpegImagePlugin import JpegImageFile
 from PIL.PngImagePlugin import PngImageFile
 
 from mirabel.common.errors import InputError
-from mirabel.learning.datasets.jpeg import decode_jpeg
+from mirabel.learning.datasets.jpeg import compute_reduced_size, decode_colour_scans, decode_jpeg
 from mirabel.learning.datasets.png import verify_pixel_chunks, verify_row_count
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.spec import FourthChannel
@@ -117,6 +117,17 @@ def decode_image(
     except Exception as error:  # Pillow documents only some of what a damaged file raises
         raise InputError(f"the image cannot be decoded: {error}") from None
     return np.asarray(image).reshape(input_shape)
+
+
+def decode_colour_jpeg(
+    header: bytes, scans: bytes, size: tuple[int, int], input_shape: tuple[int, ...]
+) -> bytes:
+    """Return the pixels of `decode_image` for an upright colour JPEG and a colour model.
+
+    It skips Pillow's parsers, which hold the GIL, so that several threads can decode at once.
+    """
+    image = decode_colour_scans(header, scans, compute_reduced_size(*size, input_shape))
+    return _resize_image(image, input_shape[1], input_shape[0]).tobytes()
 
 
 def _resize_image(image: Image.Image, width: int, height: int) -> Image.Image:

@@ -76,6 +76,22 @@ def decode_jpeg(header: JpegImageFile, input_shape: tuple[int, ...], mode: str) 
         size = compute_reduced_size(*size, input_shape)
     if (header.mode, mode) != ("RGB", "L") or file.frame_marker not in _DCT_FRAMES:
         mode = header.mode
+    image = _decode_file(file, size, mode)
+    image.info = header.info
+    return image
+
+
+def decode_colour_scans(header: bytes, scans: bytes, reduced_size: tuple[int, int]) -> Image.Image:
+    """As `decode_jpeg`, for a short `header` that states three channels of 8 bits and the DCT."""
+    return _decode_file(_normalize_known_header(header)._replace(scans=scans), reduced_size, "RGB")
+
+
+@functools.lru_cache(maxsize=64)
+def _normalize_known_header(header: bytes) -> _NormalizedFile:
+    return _normalize_header(memoryview(header))
+
+
+def _decode_file(file: _NormalizedFile, size: tuple[int, int], mode: str) -> Image.Image:
     colorspace = "GRAY" if mode == "L" else mode
     decode_content = functools.partial(
         simplejpeg.decode_jpeg, colorspace=colorspace, min_width=size[0], min_height=size[1]
@@ -85,9 +101,7 @@ def decode_jpeg(header: JpegImageFile, input_shape: tuple[int, ...], mode: str) 
     except ValueError as error:
         raise InputError(f"the JPEG is truncated, damaged or unsupported: {error}") from None
     raw_mode = "CMYK;I" if mode == "CMYK" else mode  # Adobe's files hold inverted values
-    image = Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels.data, "raw", raw_mode)
-    image.info = header.info
-    return image
+    return Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels.data, "raw", raw_mode)
 
 
 def _decode_pixels(file: _NormalizedFile, decode_content: Callable[..., Array]) -> Array:

@@ -18,16 +18,23 @@ _CONSUMED_ZERO_COUNT_MAX = 10
 _PROBE_BYTES = bytes(range(0xE0, 0x60, -1))
 
 
-def has_zero_padding(scan: memoryview) -> bool:
+def list_markers(scan: memoryview) -> bytes:
+    """Return each byte that follows 0xFF."""
+    values = np.frombuffer(scan, np.uint8)
+    return bytes(values[1:][values[:-1] == 0xFF])
+
+
+def has_zero_padding(scan: memoryview, markers: bytes) -> bool:
     """Return whether a zero that is not byte stuffing precedes an end-of-image marker."""
+    if markers.count(_END_OF_IMAGE[1]) == 1 and len(scan) >= 4 and scan[-2:] == _END_OF_IMAGE:
+        return scan[-3] == 0 and scan[-4] != 0xFF
     values = np.frombuffer(scan, np.uint8)
     is_end = (values[2:-1] == 0xFF) & (values[3:] == 0xD9)
     return bool((is_end & (values[1:-2] == 0) & (values[:-3] != 0xFF)).any())
 
 
-def count_restart_markers(scan: memoryview) -> int:
-    values = np.frombuffer(scan, np.uint8)
-    return int(np.count_nonzero((values[:-1] == 0xFF) & (values[1:] & 0xF8 == 0xD0)))
+def count_restart_markers(markers: bytes) -> int:
+    return len(markers) - len(markers.translate(None, bytes(range(0xD0, 0xD8))))
 
 
 def is_zero_padding_warning(warning: str, scan: bytes) -> bool:
