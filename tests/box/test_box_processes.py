@@ -285,6 +285,17 @@ async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box,
     assert os.sched_getscheduler(box.pids["trainer"]) == os.SCHED_IDLE
 
 
+async def test_update_reaches_the_coordinators_although_its_trainer_is_stopped(box, fleet):
+    await box.start()
+    await box.send_labels(8)  # one step, and too few for an alarm
+    await wait_until_async(lambda: fleet.reports[-1].training_s > 0)
+    os.kill(box.pids["trainer"], signal.SIGSTOP)
+    record = await collect_update(fleet)
+    assert (record.example_counts, record.step_count) == ((8, 0, 0), 1)
+    assert inspect_update(MODEL, fleet.uploads[0][1]).norm > 0
+    assert psutil.Process(box.pids["trainer"]).status() == psutil.STATUS_STOPPED
+
+
 async def test_box_serves_through_a_coordinator_outage_and_then_catches_up(box, fleet):
     await box.start()
     fleet.set_mode("hung")
