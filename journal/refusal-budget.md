@@ -48,3 +48,38 @@ constant, and the box does not know when the round ends; neither was tried other
 
 Admission now depends on labels, so the simulator cannot cache serving across policies. It spends about
 5 µs on a request of a surging box and 19 µs on one of a quiet box.
+
+## An overloaded box
+
+**Problem.** At 450 requests/s on 350 units/s, 3 and 7 of 12 drifted boxes made the first two commits, and the error fell from 64% to 47%.
+At 250/s it fell to 23%. The fixed reservation existed already.
+
+A trace of one simulated box showed why. The reservation left it 3.6 to 5.5 units/s, and a drift's first steps cost 50 to 95 units,
+since they refresh the whitening. That is one step in the first early round and one or two in the second, against 20 and 50 at 250/s.
+A round's last, unfinished step is lost too. I had expected fresher frames or an earlier upload to help, but no use of three steps equals 70.
+
+Simulated, 12 of 16 boxes drifted. Each cell is the error of the second commit in per cent, on seeds 1, 2 and 3.
+
+| Allowance at 450/s | Error | Updates in that commit |
+| --- | --- | --- |
+| For comparison, 250/s | 28.6, 20.7, 25.7 | 12 |
+| 1.5%, spent evenly | 59.7, 48.8, 53.8 | 5, 9, 9 |
+| 5%, spent evenly (seed 1) | 37.8 | 12 |
+| 10%, spent evenly (seed 1) | 31.7 | 12 |
+| 160 s of 1.5% within the first 35 s, then nothing | 34.1, 24.4, 31.2 | 12 |
+| 240 s of 1.5% within the first 35 s, then nothing | 30.6, 22.4, 29.5 | 12 |
+
+A refusal is cheapest at a drift's onset, when two answers in three are wrong anyway, and a step is worth most then. So the box gets an advance.
+Repaying it with no reservation at all left the third round without an update, so the box keeps a third of its allowance meanwhile.
+The schedule reads only the drift flag, the offered load and the clock.
+
+| Factor for 35 s | Real perceptron boxes, 12 drifted: second commit | Real ResNet-18 boxes in INT8, one core each, `night` |
+| --- | --- | --- |
+| For comparison, 250/s | 25.2, 21.3, 25.7 | Not measured yet |
+| 5 | 32.0, 24.7, 29.9 | Three boxes: one finished its alignment by the second round. Each then founded a private variant, and the error stayed at 72% |
+| **7 (chosen)** | 29.8 (seed 1) | Six boxes: 73%, then 47% after 26 s and 35% after 68 s |
+
+The ResNet-18 boxes, on a Xeon that answers about 400 frames/s a core, got 5% of it with a factor of 5. An alignment takes 1.1 s of CPU time and a step on
+labels 0.4 s, so they miss the first early round with any factor. Each ResNet-18 case ran once, with the unaugmented model and 5% labels.
+
+**Cost.** The 1.5 points now bound the mean over 350 s, not every minute: an overload that ends after 35 s costs 7.4 points, and one of three minutes 1.8.

@@ -533,7 +533,8 @@ class ServingCore(Generic[R]):
     def _update_estimates(self, now_s: float) -> None:
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
         arrivals, latency, budget = self._arrivals, self.latency, self._budget
-        budget.repay_debt(arrivals.offered_row_count, arrivals.rows_per_s, self.has_drift)
+        load = (arrivals.offered_row_count, arrivals.rows_per_s, elapsed_s)
+        budget.repay_debt(*load, self.has_drift, self._is_overloaded)
         arrivals.update_rate(elapsed_s)
         self.host.update_margin(latency.predict_duration(1), now_s)
         work = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)

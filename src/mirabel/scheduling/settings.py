@@ -33,7 +33,8 @@ class ServingSettings(Settings, frozen=True):
     # one machine. See journal/serving-core.md.
     target_latency_ms: PositiveFloat | None = None
     # While the box has a drift to learn, it may refuse this fraction of the offered rows more than
-    # greedy batching would. 0 makes admission independent of labels.
+    # greedy batching would, on average: an overloaded box spends most of it early in the drift.
+    # 0 makes admission independent of labels.
     learning_refusal_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.015
     # Raises that fraction to 10%, which leaves several times the compute for training on a device
     # that a surge overloads, and gains nothing on a faster one. It is off because the box could
