@@ -27,12 +27,14 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.toml_files import encode_toml
-from mirabel.coordinator.monitoring.box_states import classify_boxes
-from mirabel.coordinator.monitoring.telemetry import FleetTelemetry
+from mirabel.coordinator.monitoring.box_states import BOX_STATES
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import VariantPointer
+from mirabel.wire.fleet import FleetSettings
+from tests.support.batches import monitor_reports
+from tests.support.clusters import SMALL_SPEC
 from tests.support.fake_coordinator import serve_fake_fleet
 from tests.support.serving import INFER_PATH, SPEC, create_images, create_json_body
 from tests.support.waiting import wait_until_async
@@ -333,9 +335,9 @@ async def test_server_that_hangs_is_restarted_and_needs_no_coordinator(box, flee
 
 async def test_box_is_in_trouble_after_the_restart_of_a_hung_server(box, fleet):
     def is_hung():
-        telemetry = FleetTelemetry(MODEL.task_count, round_period_s=120)
-        telemetry.observe_report(fleet.reports[-1], 0.0)
-        return list(classify_boxes(telemetry, {}, (), 2, 0.0).values()) == ["hung"]
+        settings = FleetSettings(fleet_id="test", model=SMALL_SPEC)
+        (state,) = monitor_reports(settings, fleet.reports[-1:]).classify_boxes()
+        return BOX_STATES[state] == "hung"
 
     def get_boot_id():
         return fleet.reports[-1].demand.boot_id

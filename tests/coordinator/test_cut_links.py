@@ -13,6 +13,7 @@ from mirabel.coordinator.node import Node
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.wire.boxes import Report
 from tests.coordinator.api.test_uploads import start_upload
+from tests.support.batches import BatchEncoder
 from tests.support.coordinators import run_embedded_replicas
 from tests.support.waiting import wait_until_async
 
@@ -48,9 +49,10 @@ async def test_leader_and_follower_hear_each_other(tmp_path, monkeypatch, cut_li
             report = Report("bus-7", SharedState(replica.model).read_demand(1), 1, 0.0, 0.0)
 
             def check_delivery():
-                follower.guidance.accept_report(report)
+                settings = follower.monitor.telemetry.settings
+                follower.accept_batch(BatchEncoder().encode_reports([report], settings))
                 return (
-                    "bus-7" in leader.monitor.telemetry.boxes,
+                    "bus-7" in leader.monitor.telemetry.indices,
                     follower.guidance.guidance == guidance,
                 )
 

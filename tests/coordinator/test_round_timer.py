@@ -378,7 +378,7 @@ def test_round_waits_for_retries_after_a_quorum_returns(start_s, end_s):
 def test_repeated_failures_delay_a_round_only_for_a_box_that_reports(reported_s, expected_s):
     class FailingNode(ScheduledNode):
         def _observe_failures(self):
-            self._record_failure()
+            self.record_failure()
             return super()._observe_failures()
 
     missing = ScheduledUploads([math.inf], start_s=math.inf, reported_s=reported_s)

@@ -96,10 +96,10 @@ async def list_routes(cluster, tmp_path):
         node = Node(replace(config, data_dir=tmp_path, etcd=etcd))
     routes = [
         (route.method, route.resource.canonical)
-        for route in _create_application(node).router.routes()
+        for route in _create_application(node)[0].router.routes()
     ]
     await node.membership.stop()
-    await node.frontend.transfers.close()
+    await node.port.transfers.close()
     return routes
 
 

@@ -14,7 +14,8 @@ from aiohttp.test_utils import RawTestServer
 
 from mirabel.coordinator.config import ReplicaAddress
 from mirabel.coordinator.consensus.messages import PeerError
-from mirabel.coordinator.transport import worker
+from mirabel.coordinator.transport.gateway_pool import ProcessSettings, SharedSettings
+from mirabel.gateway.__main__ import _serve_until_parent_exits
 from mirabel.wire.client import create_session
 from mirabel.wire.resolver import LastAddressResolver
 from tests.coordinator.consensus.test_peers import serve_peers
@@ -110,23 +111,27 @@ async def test_only_a_nameservers_answer_replaces_the_last_address(nameserver, m
         await resolve_name(name)
 
 
-async def test_worker_knows_its_peers_addresses_before_its_first_copy(nameserver, port, tmp_path):
+async def test_gateway_knows_its_peers_addresses_before_its_first_copy(nameserver, port, tmp_path):
     name = nameserver.add_name()
     url = f"http://{name}:{port}"
-    replica_end, worker_end = socket.socketpair()
-    settings = worker.WorkerSettings(
-        index=0,
-        worker_count=1,
-        replica_id="replica-0",
+    replica_end, gateway_end = socket.socketpair()
+    shared = SharedSettings(
+        node_id="replica-0",
         log_level="INFO",
+        credential="",
+        replica_urls=(url,),
         replica_address=str(tmp_path / "socket"),
-        channel_descriptor=worker_end.detach(),
+    )
+    settings = ProcessSettings(
+        shared=shared,
+        index=0,
+        process_count=1,
+        channel_descriptor=gateway_end.detach(),
         listening_descriptors=[],
         tls_descriptors=[],
-        peer_urls=[url],
     )
     with replica_end:
-        serving = asyncio.create_task(worker._serve_until_replica_exits(settings))
+        serving = asyncio.create_task(_serve_until_parent_exits(settings))
         await wait_until_async(lambda: nameserver.lookup_counts[name])
     await serving
     nameserver.blocked_names.add(name)

@@ -25,7 +25,7 @@ RECOVERY_TIMEOUT_S = 45.0
 WORKER_COUNT = int(os.environ.get("MIRABEL_WORKER_COUNT") or 0)  # of each replica
 _CHUNK_BYTES = 256 << 10
 _EXECUTABLE = Path(sys.executable).with_name("mirabel")
-_WORKER_MODULE = "mirabel.coordinator.transport.worker"
+_WORKER_MODULE = "mirabel.gateway"
 
 
 class RecoveryError(Exception):

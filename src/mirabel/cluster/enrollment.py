@@ -17,6 +17,7 @@ from mirabel.cluster.operator_client import OperatorClient, validate_box_id
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
+from mirabel.coordinator.config import TlsSettings
 from mirabel.security.label_credentials import generate_label_credential
 
 logger = logging.getLogger(__name__)
@@ -26,11 +27,12 @@ CA_FILE = Path("ca.pem")
 CREDENTIAL_FILE = Path("credential")
 LABEL_CREDENTIAL_FILE = Path("label-credential")
 PRIVATE_MODE = 0o600
+TLS_FILES = TlsSettings(CA_FILE, certificate_file=Path("certificate.pem"), key_file=Path("key.pem"))
 _UNKNOWN_BOX_MESSAGE = (
     "no box with that id was enrolled, has reported or has files in the fleet's directory; "
     "check the id"
 )
-_REPLICA_ID_PATTERN = re.compile(r"coordinator-[0-9]+")
+_REPLICA_ID_PATTERN = re.compile(r"(coordinator|gateway)-[0-9]+")
 _FLOOR_LINE_PATTERN = re.compile(r"^[ \t]*version_floor_file\s*=.*\n", re.MULTILINE)
 
 
@@ -129,7 +131,9 @@ def tag_known_box(client: OperatorClient, box_id: str, tags: Sequence[str]) -> d
 
 def _check_enrolled_id(box_id: str) -> None:
     if _REPLICA_ID_PATTERN.fullmatch(validate_box_id(box_id)):
-        raise InputError(f"box id {box_id!r} is reserved for a coordinator; choose another id")
+        raise InputError(
+            f"box id {box_id!r} is reserved for a coordinator or a gateway; choose another id"
+        )
 
 
 def _is_known_box(client: OperatorClient, box_id: str) -> bool:
@@ -137,6 +141,7 @@ def _is_known_box(client: OperatorClient, box_id: str) -> bool:
     return (
         client.was_box_enrolled(box_id)
         or _locate_config_file(client, box_id).exists()
+        or FleetLayout(client.config_file.absolute().parent.parent).has_gateway(box_id)
         or client.explain_box(box_id).last_report_age_s is not None
     )
 

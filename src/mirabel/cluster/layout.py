@@ -55,11 +55,14 @@ class FleetLayout:
     def get_config_file(self, node_id: str) -> Path:
         return self.directory / "nodes" / node_id / "config.toml"
 
+    def has_gateway(self, node_id: str) -> bool:
+        return self.get_config_file(node_id) in self.list_config_files("gateway")
+
     def get_log_file(self, node_id: str) -> Path:
         return self.directory / "logs" / f"{node_id}.log"
 
     def list_config_files(self, kind: str) -> list[Path]:
-        """List the configuration files of kind "box" or "coordinator", in index order."""
+        """List the configuration files of one kind of node, such as "box", in index order."""
         paths = self.directory.glob(f"nodes/{kind}-*/config.toml")
         return sorted(paths, key=lambda path: (len(path.parent.name), path))
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from mirabel.box.config import DeviceSettings
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.learning.exchange.variants import needs_small_steps
+from mirabel.security.tls import is_loopback
 from mirabel.wire.fleet import FleetSettings
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -25,6 +26,18 @@ def format_coordinator_id(index: int) -> str:
 def format_url(host: str, port: int, tls: bool) -> str:
     authority = f"[{host}]" if ":" in host else host
     return f"{'https' if tls else 'http'}://{authority}:{port}"
+
+
+def choose_listening_host(host: str) -> str:
+    """Return the address to listen on, for a node that others reach at `host`."""
+    return host if is_loopback(host) else "::" if ":" in host else "0.0.0.0"
+
+
+@dataclass(frozen=True, kw_only=True)
+class GatewayPlan:
+    host: str = LOOPBACK_HOST  # the name or address at which boxes reach it
+    port: int
+    process_count: int | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,6 +68,7 @@ class FleetPlan:
     validation_file: Path | None
     coordinators: tuple[CoordinatorPlan, ...]
     boxes: tuple[BoxPlan, ...]
+    gateways: tuple[GatewayPlan, ...] = ()  # if there are any, boxes connect only to them
     default_device: DeviceSettings = field(default_factory=DeviceSettings)  # for `enroll`
     tls: bool = False
     start_frozen: bool = False

@@ -18,10 +18,12 @@ from mirabel.cluster.enrollment import (
     CA_FILE,
     CREDENTIAL_FILE,
     PRIVATE_MODE,
+    TLS_FILES,
     locate_floor_file,
     write_box_files,
     write_node_files,
 )
+from mirabel.cluster.gateways import add_gateway
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorConfig
 from mirabel.cluster.plan import (
@@ -30,6 +32,7 @@ from mirabel.cluster.plan import (
     LOOPBACK_HOST,
     BoxPlan,
     FleetPlan,
+    choose_listening_host,
     format_box_id,
     format_coordinator_id,
     format_url,
@@ -37,12 +40,11 @@ from mirabel.cluster.plan import (
 from mirabel.common.errors import InputError
 from mirabel.common.files import create_directory, lock_directory, sync_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
-from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress, TlsSettings
+from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.bootstrap import BOOTSTRAP_FILE_NAME
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.credentials import OPERATOR_NAME, Identity, generate_secret, issue_credential
-from mirabel.security.tls import is_loopback
 
 _WRITER_THREAD_COUNT = 16  # concurrent fsyncs share journal commits
 _DIRECTORY_NAMES = ("nodes", "operator", "data", "records")
@@ -50,7 +52,6 @@ _INCOMPLETE_MARKER_NAME = ".incomplete"
 _SECRET_FILE = Path("secret.key")
 _MODEL_FILE = Path("version-1.safetensors")
 _VALIDATION_FILE = Path("validation.npz")
-_TLS = TlsSettings(CA_FILE, certificate_file=Path("certificate.pem"), key_file=Path("key.pem"))
 
 
 def is_etcd_installed() -> bool:
@@ -106,6 +107,9 @@ def _write_fleet(layout: FleetLayout, plan: FleetPlan, bootstrap: bool) -> None:
             bootstrap_replica(read_toml(config_file, CoordinatorConfig))
     with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
         list(executor.map(provisioner.write_box, range(len(plan.boxes))))
+    provisioner.write_authority()
+    for gateway in plan.gateways:
+        add_gateway(layout, gateway)
     provisioner.write_operator()
 
 
@@ -128,14 +132,16 @@ class _Provisioner:
             files[_VALIDATION_FILE] = plan.validation_file.read_bytes()
         if self._authority is not None:
             pair = issue_certificate(self._authority, node_id, [coordinator.host, LOOPBACK_HOST])
-            files |= {_TLS.certificate_file: pair.certificate_pem, _TLS.key_file: pair.key_pem}
+            files |= {
+                TLS_FILES.certificate_file: pair.certificate_pem,
+                TLS_FILES.key_file: pair.key_pem,
+            }
         etcd = EtcdSettings(coordinator.etcd_client_port, coordinator.etcd_peer_port)
-        wildcard_host = "::" if ":" in coordinator.host else "0.0.0.0"
         config = CoordinatorConfig(
             id=node_id,
             data_dir=plan.data_root / node_id,
             progress_dir=plan.record_root and plan.record_root / node_id,
-            host=coordinator.host if is_loopback(coordinator.host) else wildcard_host,
+            host=choose_listening_host(coordinator.host),
             port=coordinator.port,
             secret_file=_SECRET_FILE,
             initial_model_file=_MODEL_FILE,
@@ -145,7 +151,7 @@ class _Provisioner:
             worker_count=plan.worker_count,
             replicas=self._list_replicas(),
             etcd=etcd if len(plan.coordinators) > 1 else None,
-            tls=_TLS if plan.tls else None,
+            tls=TLS_FILES if plan.tls else None,
             fleet=plan.fleet,
         )
         config_file = self._layout.get_config_file(node_id)
@@ -157,15 +163,18 @@ class _Provisioner:
         files = self._create_client_files(Identity("box", config.id))
         write_box_files(self._layout.get_config_file(config.id), config, files)
 
+    def write_authority(self) -> None:
+        create_directory(self._layout.ca_file.parent)
+        if self._authority is not None:
+            key_file = self._layout.ca_file.with_name("ca-key.pem")
+            write_atomically(key_file, self._authority.key_pem, mode=PRIVATE_MODE)
+            write_atomically(self._layout.ca_file, self._ca_files[CA_FILE], mode=PRIVATE_MODE)
+
     def write_operator(self) -> None:
         config_file = self._layout.operator_config_file
-        create_directory(config_file.parent)
         default_box = BoxPlan(port=DEFAULT_BOX_PORT, device=self._plan.default_device)
         template = self._create_box_config("template", default_box)
         write_atomically(config_file.with_name(BOX_TEMPLATE_NAME), encode_toml(template))
-        if self._authority is not None:
-            key_file = config_file.with_name("ca-key.pem")
-            write_atomically(key_file, self._authority.key_pem, mode=PRIVATE_MODE)
         config = OperatorConfig(
             coordinator_urls=self._urls, credential_file=CREDENTIAL_FILE, ca_file=self._ca_file
         )
@@ -186,12 +195,13 @@ class _Provisioner:
         record_root = self._plan.record_root
         proxy_ports = box.coordinator_proxy_ports or ()
         proxy_urls = tuple(self._format_url(LOOPBACK_HOST, port) for port in proxy_ports)
+        gateway_urls = tuple(self._format_url(item.host, item.port) for item in self._plan.gateways)
         return BoxConfig(
             id=box_id,
             data_dir=self._plan.data_root / box_id,
             version_floor_file=record_root and locate_floor_file(record_root, box_id),
             port=box.port,
-            coordinator_urls=proxy_urls or self._urls,
+            coordinator_urls=proxy_urls or gateway_urls or self._urls,
             credential_file=CREDENTIAL_FILE,
             ca_file=self._ca_file,
             seed=box.seed,

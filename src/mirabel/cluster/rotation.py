@@ -19,8 +19,16 @@ from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
+from mirabel.common.toml_files import read_toml
+from mirabel.gateway.config import GatewayConfig
 from mirabel.security.certificates import KeyPair, create_authority, issue_certificate
-from mirabel.security.credentials import OPERATOR_NAME, generate_secret, read_secret
+from mirabel.security.credentials import (
+    OPERATOR_NAME,
+    Identity,
+    generate_secret,
+    issue_credential,
+    read_secret,
+)
 
 Step = Literal["add", "promote", "retire"]
 
@@ -35,6 +43,10 @@ def rotate_secret(layout: FleetLayout, step: Step) -> list[Path]:
         return paths
     new_key = _load_pending_key(pending_file, step, generate_secret).strip()
     _write_keys(paths, _order_keys(read_secret(paths[0]).split(), new_key, step))
+    for config in _read_gateway_configs(layout) if step == "promote" else ():
+        credential = issue_credential(new_key, Identity("gateway", config.id))
+        write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
+        paths.append(config.credential_file)
     if step == "retire":
         pending_file.unlink()
     return paths
@@ -42,7 +54,7 @@ def rotate_secret(layout: FleetLayout, step: Step) -> list[Path]:
 
 def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
     """Rotate the certificate authority. Return the changed files."""
-    certificates = _CERTIFICATE_PATTERN.findall(_read_authority(layout).certificate_pem)
+    certificates = _CERTIFICATE_PATTERN.findall(read_authority(layout).certificate_pem)
     fleet_id = next(iter(read_coordinator_configs(layout).values())).fleet.fleet_id
 
     def create_pem() -> bytes:
@@ -71,17 +83,23 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
 
 
 def renew_certificates(layout: FleetLayout) -> list[Path]:
-    """Issue each coordinator a new key and certificate for its configured URL."""
-    authority = _read_authority(layout)
-    paths = []
-    for config in read_coordinator_configs(layout).values():
-        if config.tls is not None:
-            hosts = [urlsplit(config.address.url).hostname or LOOPBACK_HOST, LOOPBACK_HOST]
-            pair = issue_certificate(authority, config.id, hosts)
-            write_atomically(config.tls.key_file, pair.key_pem, mode=PRIVATE_MODE)
-            write_atomically(config.tls.certificate_file, pair.certificate_pem, mode=PRIVATE_MODE)
-            paths += [config.tls.key_file, config.tls.certificate_file]
+    """Issue each coordinator and gateway a new key and certificate for its configured URL."""
+    authority, paths = read_authority(layout), []
+    replicas, gateways = read_coordinator_configs(layout).values(), _read_gateway_configs(layout)
+    nodes = [(item.id, item.tls, item.address.url, [LOOPBACK_HOST]) for item in replicas]
+    nodes += [(item.id, item.tls, item.url, []) for item in gateways]
+    for node_id, tls, url, other_hosts in nodes:
+        if tls is not None:
+            hosts = [urlsplit(url).hostname or LOOPBACK_HOST, *other_hosts]
+            pair = issue_certificate(authority, node_id, hosts)
+            write_atomically(tls.key_file, pair.key_pem, mode=PRIVATE_MODE)
+            write_atomically(tls.certificate_file, pair.certificate_pem, mode=PRIVATE_MODE)
+            paths += [tls.key_file, tls.certificate_file]
     return paths
+
+
+def _read_gateway_configs(layout: FleetLayout) -> list[GatewayConfig]:
+    return [read_toml(path, GatewayConfig) for path in layout.list_config_files("gateway")]
 
 
 def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
@@ -119,7 +137,7 @@ def _write_keys(paths: list[Path], keys: list[bytes]) -> None:
         write_atomically(path, b"\n".join(keys) + b"\n", mode=PRIVATE_MODE)
 
 
-def _read_authority(layout: FleetLayout) -> KeyPair:
+def read_authority(layout: FleetLayout) -> KeyPair:
     key_file = _get_authority_key_file(layout)
     if not key_file.exists():
         raise InputError(f"{key_file} does not exist; only `mirabel init` creates a fleet with TLS")

@@ -67,8 +67,8 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     # Off by default, since buses reach this port over a public network. Turn it on behind a proxy
     # that controls access. See journal/dashboard.md.
     public_monitoring: bool = False
-    # Processes for TLS and transfers; with 0 the replica's own does that work. By default there is
-    # one for each core, up to 4, and none if `host` is loopback. See journal/worker-processes.md.
+    # Gateway processes; with 0 the replica's own does that work. By default there is one for each
+    # core, up to 4, and none if `host` is loopback. See journal/gateways.md.
     worker_count: WorkerCount | None = None
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     replicas: tuple[ReplicaAddress, ...]  # every replica, including this one
@@ -95,6 +95,13 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
         return tuple(replica for replica in self.replicas if replica.id != self.id)
 
 
+def check_listener(host: str, tls: TlsSettings | None, allow_plaintext: bool) -> None:
+    if tls is None and not allow_plaintext and not is_loopback(host):
+        raise InputError(
+            f"host = {host!r} is not loopback; add a [tls] table, or set allow_plaintext = true"
+        )
+
+
 def check_config(config: CoordinatorConfig) -> None:
     """Refuse inconsistent replica settings, and plaintext off loopback."""
     replica_ids = [replica.id for replica in config.replicas]
@@ -108,11 +115,7 @@ def check_config(config: CoordinatorConfig) -> None:
             if replica.etcd_peer_url is None:
                 raise InputError(f"replicas: etcd_peer_url is missing for {replica.id!r}")
             check_url(replica.etcd_peer_url, allow_plaintext=True)
-    if config.tls is None and not config.allow_plaintext and not is_loopback(config.host):
-        raise InputError(
-            f"host = {config.host!r} is not loopback; add a [tls] table, "
-            "or set allow_plaintext = true"
-        )
+    check_listener(config.host, config.tls, config.allow_plaintext)
     progress_dir = config.progress_dir
     if progress_dir and progress_dir.resolve().is_relative_to(config.data_dir.resolve()):
         raise InputError(f"progress_dir = '{progress_dir}' must be outside data_dir")

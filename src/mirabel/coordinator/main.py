@@ -5,16 +5,14 @@ import contextlib
 import functools
 import logging
 import os
-import signal
-from concurrent.futures import ThreadPoolExecutor
 
 from aiohttp import web
 
 from mirabel.common.allocator import use_single_arena
-from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
+from mirabel.coordinator.api.gateway_routes import GatewayRoutes
 from mirabel.coordinator.api.inventory_routes import InventoryRoutes
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
@@ -22,6 +20,7 @@ from mirabel.coordinator.api.peer_routes import PeerRoutes
 from mirabel.coordinator.api.privacy_routes import PrivacyRoutes
 from mirabel.coordinator.api.publishing_routes import PublishingRoutes
 from mirabel.coordinator.api.replies import convert_errors
+from mirabel.coordinator.api.revocation_sync import RevocationSync
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.memory import reduce_garbage_collection, release_memory_after_rounds
@@ -30,17 +29,16 @@ from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, ke
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
-from mirabel.coordinator.restarts import restart_on_error
+from mirabel.coordinator.restarts import restart_on_error, run_until_signal
 from mirabel.coordinator.rounds.deadline import keep_deadline
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.coordinator.storage.backup import seed_from_backup
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.coordinator.transport.listener import create_event_loop
+from mirabel.gateway.service import Gateway
 
 logger = logging.getLogger(__name__)
 
 DATA_FORMAT = ("mirabel-coordinator", 1)
-THREAD_COUNT = 8  # for disk I/O, hashing and sums
 
 
 def run_coordinator(config: CoordinatorConfig) -> None:
@@ -50,45 +48,32 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
     reduce_garbage_collection()
     try:
-        with asyncio.Runner(loop_factory=create_event_loop) as runner:
-            runner.run(_run_until_signal(config))
-    except* (InputError, OperationError, OSError) as group:
-        error: Exception = group
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None
+        run_until_signal(serve_replica(config))
     finally:
         os.close(lock_descriptor)
-
-
-async def _run_until_signal(config: CoordinatorConfig) -> None:
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
-    task = asyncio.create_task(serve_replica(config))
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(
-            signal_number, lambda: task.cancelling() or task.cancel()
-        )
-    with contextlib.suppress(asyncio.CancelledError):
-        await task
 
 
 async def serve_replica(config: CoordinatorConfig) -> None:
     """Run one replica until cancelled. The caller has locked the data directory."""
     async with contextlib.AsyncExitStack() as stack:
         node = Node(config)
-        stack.push_async_callback(node.frontend.transfers.close)
+        stack.push_async_callback(node.port.transfers.close)
         stack.push_async_callback(node.membership.stop)
+        application, gateways, own_gateway = _create_application(node)
         # Peers need this replica's answers to recover, so it listens before it has joined.
-        await stack.enter_async_context(node.frontend.serve(_create_application(node)))
-        await _run_tasks(node)
+        await stack.enter_async_context(node.port.serve(application, node.secret))
+        await _run_tasks(node, gateways, own_gateway)
 
 
-async def _run_tasks(node: Node) -> None:
+async def _run_tasks(node: Node, gateways: GatewayRoutes, own_gateway: Gateway | None) -> None:
     """An unexpected error in a task of the protocol stops the process: its state is unknown."""
     replica, membership = node.replica, node.membership
     started_at = asyncio.get_running_loop().time()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(node.update_soft_state())
+        tasks.create_task(gateways.follow_head())
+        if own_gateway is not None:
+            tasks.create_task(restart_on_error(own_gateway.run))
         tasks.create_task(restart_on_error(node.update_status_periodically))
         for peer_id in node.peers.states:
             tasks.create_task(node.send_heartbeats(peer_id))
@@ -128,7 +113,7 @@ async def _run_tasks(node: Node) -> None:
                 replica.view,
                 period_s,
                 lambda: node.ingest.has_uploads_in_flight,
-                node.frontend.release_worker_memory,
+                node.port.pool.release_memory,
             )
         )
 
@@ -139,21 +124,28 @@ async def _restore_fleet(node: Node, replicated_keys: set[BlobKey]) -> None:
         await node.access.refresh_cache()  # before the replica reports that it is ready
 
 
-def _create_application(node: Node) -> web.Application:
-    leases = node.command_leases
+def _create_application(node: Node) -> tuple[web.Application, GatewayRoutes, Gateway | None]:
+    """The last result is the gateway in this process, if the replica has no other."""
     small_steps = SmallSteps(node.replica, node.aggregator.policy.variants)
+    box_routes = BoxRoutes(node, small_steps)
+    gateways = GatewayRoutes(node, small_steps, box_routes)
+    leases, revocations = node.command_leases, RevocationSync(node, gateways)
     application = web.Application(middlewares=[convert_errors, leases.expire_commands])
     for routes in (
         leases,
-        BoxRoutes(node, small_steps),
+        box_routes,
+        gateways,
         PeerRoutes(node),
         OperatorRoutes(node),
-        InventoryRoutes(node),
+        InventoryRoutes(node, revocations),
         PrivacyRoutes(node, small_steps),
         PublishingRoutes(node, small_steps),
-        MaintenanceRoutes(node),
+        MaintenanceRoutes(node, revocations),
     ):
         application.add_routes(routes.list_routes())
     application.add_routes(node.membership.routes)
     application.add_routes(create_monitoring_routes(node.monitor, node.authorize_monitoring))
-    return application
+    own_gateway = None if node.port.pool.process_count else Gateway(gateways, has_lease=False)
+    if own_gateway is not None:
+        own_gateway.add_routes(application)
+    return application, gateways, own_gateway

@@ -25,7 +25,7 @@ async def release_memory_after_rounds(
     view: HeadView,
     round_period_s: float,
     is_busy: Callable[[], bool],
-    release_worker_memory: Callable[[], Awaitable[None]],
+    release_gateway_memory: Callable[[], Awaitable[None]],
 ) -> None:
     """Release once at the start and once after each decided round, unless `is_busy`, forever.
 
@@ -39,6 +39,6 @@ async def release_memory_after_rounds(
             gc.collect()
             release_idle_buffers()
             await asyncio.to_thread(release_free_memory)
-            await release_worker_memory()
+            await release_gateway_memory()
         while view.get_head().round == round_number:
             await view.wait_for_change(view.head, round_period_s)

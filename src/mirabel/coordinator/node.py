@@ -19,9 +19,11 @@ from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
 from mirabel.coordinator.fleet.access import AccessControl
+from mirabel.coordinator.fleet.batch_relay import BatchQueues
 from mirabel.coordinator.fleet.guidance import GuidanceService
 from mirabel.coordinator.fleet.registry import BoxRegistry
 from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.monitoring.last_reports import restore_reports
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
 from mirabel.coordinator.protocol.commits import Absences
 from mirabel.coordinator.protocol.failures import FailureTracker
@@ -40,7 +42,7 @@ from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.outdated_state import OutdatedState
 from mirabel.coordinator.storage.spool import UploadSpool
-from mirabel.coordinator.transport.frontend import Frontend
+from mirabel.coordinator.transport.replica_port import ReplicaPort
 from mirabel.scheduling.upload_timing import EARLY_ROUND_FRACTION
 from mirabel.security.credentials import Identity, Role, read_secret
 from mirabel.security.tls import is_loopback
@@ -58,16 +60,16 @@ class Node:
         self.aggregator = ModelAggregator(config)
         self.membership = Membership(config)
         self.access = AccessControl(self.secret, self.membership.store, config.restore is not None)
-        self.registry = BoxRegistry(self.membership.store)
+        self.monitor = FleetMonitor(config.id, config.fleet)
+        self.registry = BoxRegistry(self.membership.store, self.monitor.telemetry.register_box)
         self.disk = MonitoredDisk(
             DirectoryDisk(config.data_dir / "blobs", self.membership.progress.advance)
         )
         self._spool = UploadSpool(config.data_dir / "spool")
-        self.frontend = Frontend(config, self._record_failure)
+        self.port = ReplicaPort(config, self.record_failure)
         self.peers = PeerClient(
-            config, self.secret, self.frontend, self.get_disk_fault, self.membership.verify_cluster
+            config, self.secret, self.port, self.get_disk_fault, self.membership.verify_cluster
         )
-        self.monitor = FleetMonitor(config.id, config.fleet, self.registry.entries)
         self.replica = self._create_replica()
         self.witnesses = WitnessCheck(
             self.secret,
@@ -79,13 +81,9 @@ class Node:
         self.outdated_state = OutdatedState(
             self.replica, config.fleet.model.tasks, config.validation_file is not None
         )
-        self.ingest = Ingest(self.replica, self.aggregator, self._spool, self.frontend)
-        self.guidance = GuidanceService(
-            config.fleet,
-            self.aggregator.policy,
-            self.monitor,
-            self.peers.states,
-        )
+        self.ingest = Ingest(self.replica, self.aggregator, self._spool, self.port)
+        self.guidance = GuidanceService(config.fleet, self.aggregator.policy, self.monitor)
+        self._unsent, self._unforwarded = (BatchQueues(self.peers.states) for _ in range(2))
         self.leader_id: str | None = None
         self.is_closing = self.is_awaiting_uploads = False
         self._early_round = 0
@@ -123,11 +121,11 @@ class Node:
         try:
             return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
         except MetadataUnavailableError as error:
-            if (reason := self.waiting_reason) is None:
-                raise
-            raise MetadataUnavailableError(
-                f"{self.config.id} is not ready: {reason}; {error}"
-            ) from None
+            raise MetadataUnavailableError(self.explain_access_error(error)) from None
+
+    def explain_access_error(self, error: MetadataUnavailableError) -> str:
+        reason = self.waiting_reason
+        return f"{self.config.id} is not ready: {reason}; {error}" if reason else str(error)
 
     async def admit_request(
         self, request: web.Request, *roles: Role, allows_halt: bool = False
@@ -177,7 +175,7 @@ class Node:
     def is_round_early(self) -> bool:
         return self._early_round == self.replica.view.get_head().round
 
-    def _record_failure(self) -> None:
+    def record_failure(self) -> None:
         self._failed_at = asyncio.get_running_loop().time()
 
     def _observe_failures(self) -> dict[str, Heartbeat]:
@@ -195,7 +193,7 @@ class Node:
         if was_paused or own_id not in self._accepting_ids & accepting.keys():
             self._returned_at = now
         if self._accepting_ids - accepting.keys():
-            self._record_failure()
+            self.record_failure()
             if own_id in accepting:
                 accepting[own_id] = self.create_heartbeat()
         self._accepting_ids, self._observed_at = set(accepting), now
@@ -273,10 +271,16 @@ class Node:
         self.guidance.mismatches.observe_settings(
             heartbeat.status.id, heartbeat.settings_checksums, now_s
         )
-        for report in heartbeat.reports:
-            self.guidance.forward_report(report, heartbeat.unreachable_ids)
-        for report in heartbeat.forwarded_reports:
-            self.guidance.observe_report(report)
+        for batch in heartbeat.batches + heartbeat.forwarded_batches:
+            with contextlib.suppress(ValueError):
+                self.guidance.observe_batch(batch)
+        for batch in heartbeat.batches:
+            self._unforwarded.add_batch(batch, heartbeat.unreachable_ids)
+
+    def accept_batch(self, batch: bytes) -> None:
+        """Take reports from one of this replica's gateways, or raise `ValueError`."""
+        self.guidance.observe_batch(batch)
+        self._unsent.add_batch(batch, self.peers.states)
 
     def answer_heartbeat(self, heartbeat: Heartbeat) -> Heartbeat:
         """The reply also carries whatever a cut link keeps from the sender."""
@@ -297,8 +301,8 @@ class Node:
     def _attach_reports(self, heartbeat: Heartbeat, peer_id: str) -> Heartbeat:
         return replace(
             heartbeat,
-            reports=self.guidance.take_unsent_reports(peer_id),
-            forwarded_reports=self.guidance.take_unforwarded_reports(peer_id),
+            batches=self._unsent.take_batches(peer_id),
+            forwarded_batches=self._unforwarded.take_batches(peer_id),
         )
 
     async def exchange_heartbeats(self, peer_id: str) -> Heartbeat | None:
@@ -332,7 +336,7 @@ class Node:
         while not self.peers.is_responsive(peer_id):
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         with contextlib.suppress(UnavailableError):
-            self.monitor.restore_reports(await self.peers.fetch_last_reports(peer_id))
+            await restore_reports(self.monitor, await self.peers.fetch_last_reports(peer_id))
 
     async def follow_leader(self) -> None:
         """Stand for election forever."""

@@ -11,6 +11,7 @@ Reports only determine a, so their staleness is outside the feedback loop. docs/
 the derivation.
 """
 
+import itertools
 import math
 from collections import OrderedDict
 from collections.abc import Sequence
@@ -32,6 +33,8 @@ _LOGIT_RANGE = 6.0
 _STEP_COUNT_MAX = 2000
 _LABEL_FRACTION_WINDOW_S = 120.0
 _PRIOR_LABEL_COUNT = 5.0
+DEMAND_FIELD_COUNT = 5  # of `measure_demand`
+HELD_FIELD_COUNT = 2  # the first ones, which hold until the box reports again or expires
 
 
 class ControllerSettings(Settings, frozen=True):
@@ -48,12 +51,53 @@ class ControllerSettings(Settings, frozen=True):
     box_rate_max_per_s: PositiveFloat = 50_000.0  # clips what one box can claim for one task
 
 
+def measure_demand(
+    previous: DemandReport,
+    report: DemandReport,
+    task_count: int,
+    settings: ControllerSettings,
+    deadline_s: float,
+) -> list[float] | None:
+    """Return what a box adds to the fleet's demand, or `None` unless `report` follows `previous`.
+
+    The result has each task's rate, then each one's backlog, offered rows, labels and wrong
+    answers. Those of different boxes can be added.
+    """
+    interval_s = report.uptime_s - previous.uptime_s
+    if report.sequence <= previous.sequence or interval_s <= 0:
+        return None
+    rate_max = settings.box_rate_max_per_s
+    count_max = rate_max * min(interval_s, settings.expiry_s)
+    demand = [0.0] * (DEMAND_FIELD_COUNT * task_count)
+    columns = itertools.zip_longest(
+        *(report.offered, report.labelled, report.wrong, report.backlog),
+        *(previous.offered, previous.labelled, previous.wrong),
+        fillvalue=0,
+    )
+    for task, counts in zip(range(task_count), columns, strict=False):
+        offered, claimed, wrong = (
+            counts[0] - counts[4],
+            counts[1] - counts[5],
+            counts[2] - counts[6],
+        )
+        offered, claimed = max(offered, 0), max(claimed, 0)
+        # Only the rows that a box was offered can wait, or get a label.
+        labelled = min(claimed, max(counts[0] - counts[5], offered), count_max)
+        demand[task::task_count] = (
+            min(offered / interval_s, rate_max),
+            min(counts[3], offered, rate_max * deadline_s),
+            min(offered, count_max),
+            labelled,
+            min(max(wrong, 0), claimed) * labelled / max(claimed, 1),
+        )
+    return demand
+
+
 @dataclass(slots=True)
 class _BoxState:
     report: DemandReport
     received_s: float
-    rates: list[float]  # rates and backlog are held until the box reports again or expires
-    backlog: list[float]
+    held: list[float]
 
 
 class DemandEstimator:
@@ -64,31 +108,30 @@ class DemandEstimator:
         self._deadline_s = deadline_s
         self._task_count = task_count
         self._boxes: OrderedDict[str, _BoxState] = OrderedDict()  # least recently heard first
-        # Lists are several times faster than arrays at this size, and reports are the hot path.
-        self._rate_sums = [0.0] * task_count
-        self._backlog_sums = [0.0] * task_count
-        self._labelled = [0.0] * task_count
-        self._wrong = [0.0] * task_count
+        # The sum of `measure_demand`. A list is several times faster than an array at this size.
+        self._sums = [0.0] * (DEMAND_FIELD_COUNT * task_count)
+        self._labelled: Vector = np.zeros(task_count)
+        self._wrong: Vector = np.zeros(task_count)
         # Offered requests and labels over a window that is long against the labels' delay.
-        self._recent_offered = [0.0] * task_count
-        self._recent_labelled = [0.0] * task_count
+        self._recent_offered: Vector = np.zeros(task_count)
+        self._recent_labelled: Vector = np.zeros(task_count)
         self.rate_per_s: Vector = np.zeros(task_count)
         self.backlog: Vector = np.zeros(task_count)
 
     @property
     def has_demand(self) -> bool:
-        return bool(self._boxes) and sum(self._rate_sums) > 1e-6
+        return sum(self._sums[: self._task_count]) > 1e-6
 
     @property
     def error_rates(self) -> Vector:
         """The posterior mean under a uniform prior."""
-        rates: Vector = np.add(self._wrong, 1) / np.add(self._labelled, 2)
+        rates: Vector = (self._wrong + 1) / (self._labelled + 2)
         return rates
 
     @property
     def label_fractions(self) -> tuple[float, ...]:
         """Labels per offered request. A task with few of them tends to the fleet's fraction."""
-        labelled, offered = np.array(self._recent_labelled), np.array(self._recent_offered)
+        labelled, offered = self._recent_labelled, self._recent_offered
         if not (labelled.any() and offered.any()):
             return ()
         prior_offered = _PRIOR_LABEL_COUNT * offered.sum() / labelled.sum()
@@ -101,71 +144,62 @@ class DemandEstimator:
             raise ValueError(f"every counter of a report must have {self._task_count} values")
         box = self._boxes.get(box_id)
         if box is None:
-            zeros = [0.0] * self._task_count
-            self._boxes[box_id] = _BoxState(report, now_s, zeros, zeros.copy())
+            held = [0.0] * (HELD_FIELD_COUNT * self._task_count)
+            self._boxes[box_id] = _BoxState(report, now_s, held)
             return
         # The first report of a boot is only a baseline: its counters cover an unknown period.
         if report.boot_id == box.report.boot_id:
-            if report.sequence <= box.report.sequence or report.uptime_s <= box.report.uptime_s:
+            demand = measure_demand(
+                box.report, report, self._task_count, self._settings, self._deadline_s
+            )
+            if demand is None:
                 return
-            self._add_increments(box, report)
+            self._replace_demand(box, demand)
         box.report, box.received_s = report, now_s
         self._boxes.move_to_end(box_id)
 
+    def observe_sums(self, sums: Vector) -> None:
+        self._sums = sums.ravel().tolist()
+
     def advance(self, now_s: float, elapsed_s: float) -> None:
         self._remove_expired_boxes(now_s)
+        rates, backlog, offered, labelled, wrong = np.reshape(self._sums, (DEMAND_FIELD_COUNT, -1))
+        held_count = HELD_FIELD_COUNT * self._task_count
+        self._sums[held_count:] = [0.0] * (len(self._sums) - held_count)
         gain = -math.expm1(-elapsed_s / self._settings.demand_window_s)
-        self.rate_per_s += gain * (np.maximum(self._rate_sums, 0) - self.rate_per_s)
-        self.backlog += gain * (np.maximum(self._backlog_sums, 0) - self.backlog)
+        self.rate_per_s += gain * (np.maximum(rates, 0) - self.rate_per_s)
+        self.backlog += gain * (np.maximum(backlog, 0) - self.backlog)
         decay = math.exp(-elapsed_s / _LABEL_FRACTION_WINDOW_S)
-        self._recent_offered = [decay * count for count in self._recent_offered]
-        self._recent_labelled = [decay * count for count in self._recent_labelled]
+        self._recent_offered = decay * (self._recent_offered + offered)
+        self._recent_labelled = decay * (self._recent_labelled + labelled)
+        self._labelled += labelled
+        self._wrong += wrong
         decay = math.exp(-elapsed_s / self._settings.error_window_s)
-        for task, labelled in enumerate(self._labelled):
-            if labelled > self._settings.label_count_min:
-                retained = max(decay, self._settings.label_count_min / labelled)
+        for task, count in enumerate(self._labelled.tolist()):
+            if count > self._settings.label_count_min:
+                retained = max(decay, self._settings.label_count_min / count)
                 self._labelled[task] *= retained
                 self._wrong[task] *= retained
 
-    def _add_increments(self, box: _BoxState, report: DemandReport) -> None:
-        previous = box.report
-        interval_s = report.uptime_s - previous.uptime_s
-        rate_max = self._settings.box_rate_max_per_s
-        count_max = rate_max * min(interval_s, self._settings.expiry_s)
-        for task in range(self._task_count):
-            offered = max(report.offered[task] - previous.offered[task], 0)
-            rate = min(offered / interval_s, rate_max)
-            # Only the rows that a box was offered can wait, or get a label.
-            backlog = min(report.backlog[task], offered, rate_max * self._deadline_s)
-            self._set_demand(box, task, rate, backlog)
-            unlabelled = max(report.offered[task] - previous.labelled[task], offered)
-            claimed = max(report.labelled[task] - previous.labelled[task], 0)
-            wrong = min(max(report.wrong[task] - previous.wrong[task], 0), claimed)
-            labelled = min(claimed, unlabelled, count_max)
-            self._labelled[task] += labelled
-            self._recent_offered[task] += min(offered, count_max)
-            self._recent_labelled[task] += labelled
-            self._wrong[task] += wrong * labelled / max(claimed, 1)
-
-    def _set_demand(self, box: _BoxState, task: int, rate: float, backlog: float) -> None:
-        self._rate_sums[task] += rate - box.rates[task]
-        self._backlog_sums[task] += backlog - box.backlog[task]
-        box.rates[task], box.backlog[task] = rate, backlog
+    def _replace_demand(self, box: _BoxState, demand: list[float]) -> None:
+        columns = itertools.zip_longest(self._sums, demand, box.held, fillvalue=0.0)
+        self._sums = [total + (new - old) for total, new, old in columns]
+        box.held = demand[: len(box.held)]
 
     def _remove_expired_boxes(self, now_s: float) -> None:
         while self._boxes:
             box_id, box = next(iter(self._boxes.items()))
             if now_s - box.received_s < self._settings.expiry_s:
                 return
-            for task in range(self._task_count):
-                self._set_demand(box, task, 0.0, 0.0)
-            del self._boxes[box_id]
+            self._replace_demand(self._boxes.pop(box_id), [])
+            if not self._boxes:  # rounding errors must not pass for demand
+                self._sums[: self._task_count] = [0.0] * self._task_count
 
 
 class TaskWeightController:
-    """Call `observe_report` for every report and `advance` about once a second.
+    """Call `advance` about once a second, after `observe_sums` or each report's `observe_report`.
 
-    Both take amortised time that is independent of the fleet's size. The state is soft: a new
+    All take amortised time that is independent of the fleet's size. The state is soft: a new
     leader passes the last recorded weights as `initial_weights`.
     """
 
@@ -192,6 +226,10 @@ class TaskWeightController:
     def observe_report(self, box_id: str, report: DemandReport, now_s: float) -> None:
         """Raise `ValueError` if `report` has the wrong number of tasks."""
         self._estimator.observe_report(box_id, report, now_s)
+
+    def observe_sums(self, sums: Vector) -> None:
+        """`sums` adds `measure_demand` over the boxes. Its counts are those since `advance`."""
+        self._estimator.observe_sums(sums)
 
     def advance(self, now_s: float) -> TaskGuidance:
         """Integrate the queues up to `now_s`. Without demand, the weights stay as they are."""

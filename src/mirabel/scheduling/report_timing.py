@@ -1,6 +1,6 @@
 """When a box sends its demand counters, and when it asks for the next round.
 
-A report and its reply cost about 1 kB on the wire. A box therefore reports twelve times a round
+A report and its reply cost up to 1 kB on the wire. A box therefore reports twelve times a round
 while its traffic is steady, and within one tick when its rates change or an alarm begins.
 """
 
@@ -20,6 +20,7 @@ CHANGE_FRACTION = 0.25
 # reports to a burst of this size, and then to one per two steady intervals.
 CHANGE_REPORT_COUNT_MAX = 4
 FLUSH_LABEL_COUNT = 16
+STANDBY_DELAY_FACTOR = 2
 
 
 def get_tick_interval_s(round_period_s: float) -> float:
@@ -54,6 +55,12 @@ class PollPlanner:
         # While the round is closing, the delay grows with the time since its end.
         self.poll_time_s = now_s + max(remaining_s, -remaining_s / 2) + commit_s + jitter_s
         self._backoffs = self._create_backoffs()
+
+    def record_notice(self, now_s: float, is_from_standby: bool = False) -> None:
+        """A stream has told of a later round, or has ended. The current gateway may yet push it."""
+        delay_s = scale_to_period(self._round_period_s, 0.02, 0.02, 1.0)
+        delay_s *= self._draw_fraction() + STANDBY_DELAY_FACTOR * is_from_standby
+        self.poll_time_s = min(self.poll_time_s, now_s + delay_s)
 
     def record_failure(self, now_s: float) -> None:
         self.poll_time_s = now_s + next(self._backoffs)

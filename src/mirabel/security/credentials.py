@@ -15,13 +15,14 @@ from typing import Literal, cast
 from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.structs import IDENTIFIER_PATTERN
 
-Role = Literal["box", "operator", "replica", "viewer"]
+Role = Literal["box", "gateway", "operator", "replica", "viewer"]
 OPERATOR_NAME = "operator"
 VIEWER_NAME = "viewer"  # reads the metrics and the dashboard's fleet-wide figures
 
 _SECRET_PATTERN = re.compile(r"[0-9a-f]{64}(\s+[0-9a-f]{64})*")
 _CREDENTIAL_PATTERN = re.compile(
-    r"(v1\.(box|operator|replica|viewer)\.([\w-]{1,64})\.([0-9]{1,19}))\.([0-9a-f]{32})", re.ASCII
+    r"(v1\.(box|gateway|operator|replica|viewer)\.([\w-]{1,64})\.([0-9]{1,19}))\.([0-9a-f]{32})",
+    re.ASCII,
 )
 
 

@@ -10,12 +10,15 @@ from mirabel.common.errors import InputError, create_read_error
 # Replicas offer this ALPN name, which the server never selects. It moves their handshakes ahead of
 # the boxes' and enlarges their buffers, and grants no access.
 REPLICA_PROTOCOL_NAME = "mirabel-replica"
+# Some systems prefer P-384, which makes a handshake several times as costly.
+KEY_EXCHANGE_GROUP = "X25519"
 
 
 def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLContext:
     """Return a server's context. Clients authenticate with credentials, not certificates."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     try:
         context.load_cert_chain(certificate_file, key_file, password="")
     except OSError as error:
@@ -35,6 +38,7 @@ def create_client_context(ca_file: Path | None) -> ssl.SSLContext:
             error, f"{ca_file}: cannot load CA certificates: {error.strerror}"
         ) from None
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     return context
 
 

@@ -1,8 +1,9 @@
-"""The protocol between a box and any coordinator replica.
+"""The protocol between a box and any gateway, such as that of a coordinator replica.
 
 Every request carries `Authorization: Bearer <credential>`. Bodies are JSON unless stated.
 
     POST /v1/reports                     Report -> Directive, both MessagePack
+    GET  /v1/stream                      a WebSocket; see `stream`
     GET  /v1/model                       ModelPointer, from a linearizable read
     GET  /v1/models/{digest}             a model file, or the base file that one names; Range
     GET  /v1/deltas/{digest}             bytes that rebuild model `digest` from its base; Range

@@ -34,6 +34,7 @@ from mirabel.wire.boxes import (
     UploadStatus,
 )
 from mirabel.wire.resolver import LastAddressResolver
+from mirabel.wire.stream import FRAME_BYTES_MAX, STREAM_PATH, Frame, Stream
 from mirabel.wire.upload_connection import UploadBody, UploadConnection
 
 logger = logging.getLogger(__name__)
@@ -64,7 +65,7 @@ MAJORITY_PROBE_DURATION_S = 5.0
 CONGESTED_ROUND_TRIP_S = 0.25  # an overdue upload with a longer one looks for a faster replica
 
 _SUCCESS_STATUSES = (HTTPStatus.OK, HTTPStatus.ACCEPTED, HTTPStatus.PARTIAL_CONTENT)
-
+_DIRECTIVE_DECODER = msgspec.msgpack.Decoder(Directive)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 
 
@@ -173,6 +174,7 @@ class CoordinatorClient:
         self._upload_stall_s = 0.0  # before `_upload_progress_time_s`
         self.needs_directive = False  # whether a suspended upload waits for a report's reply
         self.on_coordinator_time: Callable[[float], None] = lambda wall_time_s: None
+        self.streams: dict[str, Stream] = {}  # by URL; a `StreamKeeper` opens them
         self._probe_interval_s = MAJORITY_PROBE_DURATION_S / (len(self.urls) // 2 + 1)
 
     @property
@@ -205,8 +207,14 @@ class CoordinatorClient:
         body = msgspec.msgpack.encode(report)
 
         async def post_report(url: str) -> Directive:
+            reply = bytearray()
+            if await self._send_on_stream(url, Frame.REPORT, body, reply, REPLY_BYTES_MAX):
+                try:
+                    return self.decode_directive(reply)
+                except msgspec.DecodeError as error:
+                    raise UnavailableError(f"{url}{STREAM_PATH}: {error!r}") from error
             async with self._request("POST", f"{url}/v1/reports", data=body) as response:
-                return msgspec.msgpack.decode(await _read_reply(response), type=Directive)
+                return self.decode_directive(await _read_reply(response))
 
         async def post_hedged_report(url: str) -> Directive:
             return (await self._send_hedged(post_report, url, lambda: self.needs_directive))[1]
@@ -219,6 +227,23 @@ class CoordinatorClient:
                 self._replica_index = 0
                 return directive
         return await self._try_replicas(post_hedged_report)
+
+    def decode_directive(self, content: Bytes) -> Directive:
+        """Every directive passes through this, whether it is a reply or was pushed."""
+        return _DIRECTIVE_DECODER.decode(content)
+
+    async def connect_stream(self, url: str) -> aiohttp.ClientWebSocketResponse:
+        """It takes over the idle connection to `url`, if there is one."""
+        try:
+            async with asyncio.timeout(QUEUED_DOWNLOAD_TIMEOUT_FACTOR * self._timeout_s):
+                return await self._session.ws_connect(
+                    url + STREAM_PATH,
+                    headers={"Authorization": f"Bearer {self.credential}"},
+                    timeout=aiohttp.ClientWSTimeout(ws_close=0),
+                    max_msg_size=FRAME_BYTES_MAX,
+                )
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"GET {url}{STREAM_PATH}: {error!r}") from error
 
     async def read_current_model(self) -> ModelPointer:
         """Return the newest committed version. The read is linearizable."""
@@ -243,6 +268,11 @@ class CoordinatorClient:
             while True:
                 size_before = len(content)
                 try:
+                    is_streamed = path.startswith("/v1/deltas/") and not content
+                    if is_streamed and await self._send_on_stream(
+                        url, Frame.DOWNLOAD, path.encode(), content, bytes_max
+                    ):
+                        return None
                     return await self._append_download(url + path, content, bytes_max)
                 except UnavailableError:
                     if len(content) <= size_before:
@@ -539,6 +569,51 @@ class CoordinatorClient:
         except TimeoutError:
             raise UnavailableError(f"GET {url}: timeout") from None
 
+    async def _send_on_stream(
+        self, url: str, kind: Frame, payload: bytes, content: bytearray, bytes_max: int
+    ) -> bool:
+        """Append the answer to `content`. Return `False` if the request should use HTTP instead."""
+        if (stream := self.streams.get(url)) is None:
+            return False
+        try:  # a directive that waited behind a slow download would give a late deadline
+            async with asyncio.timeout(self._base_timeout_s / 2):
+                await stream.lock.acquire()
+        except TimeoutError:
+            return False
+        factor = QUEUED_DOWNLOAD_TIMEOUT_FACTOR if kind is Frame.DOWNLOAD else 1
+        pause = asyncio.timeout(max(factor * self._base_timeout_s, self._timeout_s))
+        start_time_s = time.monotonic()
+
+        def append_chunk(chunk: bytes) -> None:
+            nonlocal content
+            if len(content) + len(chunk) > bytes_max:
+                content.clear()
+                raise ValueError(f"the answer exceeds the limit of {bytes_max} bytes")
+            content += chunk
+
+        def accept_chunk(chunk: bytes) -> None:
+            append_chunk(chunk)
+            if not pause.expired():
+                pause.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
+
+        try:
+            async with pause:
+                kind, answer = await stream.send_request(kind, payload, accept_chunk)
+            if kind is Frame.ERROR:
+                status, reply = msgspec.msgpack.decode(answer, type=tuple[int, ErrorReply])
+                raise _create_error(url + STREAM_PATH, status, reply)
+            if kind is Frame.REPLY:
+                append_chunk(answer)
+        except TimeoutError:
+            raise UnavailableError(f"{url}{STREAM_PATH}: timeout") from None
+        except (OSError, ValueError):  # the gateway may only have restarted
+            return False
+        finally:
+            stream.lock.release()
+        if factor == 1:
+            self._record_reply(time.monotonic() - start_time_s)
+        return kind is Frame.REPLY
+
     async def _try_replicas(self, send: Callable[[str], Awaitable[T]]) -> T:
         """Call `send` on each replica in turn. A 404 is final only if no replica has the item.
 
@@ -706,10 +781,12 @@ async def _read_error(response: aiohttp.ClientResponse) -> Exception:
         reply = msgspec.json.decode(await _read_reply(response), type=ErrorReply)
     except msgspec.DecodeError:
         reply = ErrorReply("http_error", response.reason or "")
-    is_transient = response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
-    if 400 <= response.status < 500 and not is_transient:
-        return RefusedError(response.status, reply)
-    kind = (
-        UnavailableError if response.status == HTTPStatus.REQUEST_TIMEOUT else _ReplicaFailedError
-    )
-    return kind(f"{response.url}: HTTP {response.status} {reply.code}: {reply.error}")
+    return _create_error(str(response.url), response.status, reply)
+
+
+def _create_error(url: str, status: int, reply: ErrorReply) -> Exception:
+    is_transient = status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+    if 400 <= status < 500 and not is_transient:
+        return RefusedError(status, reply)
+    kind = UnavailableError if status == HTTPStatus.REQUEST_TIMEOUT else _ReplicaFailedError
+    return kind(f"{url}: HTTP {status} {reply.code}: {reply.error}")

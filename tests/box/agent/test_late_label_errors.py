@@ -6,16 +6,17 @@ import pytest
 
 from mirabel.box.live_counts import VERSION_COUNT_MAX, LiveCountLedger
 from mirabel.box.shared_state import SharedState
-from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.wire.boxes import EarlierModelCounts, Report
+from mirabel.wire.fleet import FleetSettings
+from tests.support.batches import monitor_reports
+from tests.support.clusters import SMALL_SPEC
 from tests.support.learning import load_small_model
 
 
 def sum_reports(reports, version):
     """Return the counts by version, variant, task index and column, as a replica adds them."""
-    errors = LiveErrors()
-    for previous, report in zip([None, *reports], reports, strict=False):
-        errors.observe_report(report, previous, version)
+    fleet = FleetSettings(fleet_id="test", model=SMALL_SPEC)
+    errors = monitor_reports(fleet, reports, version).live_errors
     return +Counter(
         {
             (error.version, error.variant, task, column): count

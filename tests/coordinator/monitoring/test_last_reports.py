@@ -11,7 +11,7 @@ from mirabel.coordinator.monitoring import last_reports
 
 async def restore_saved_reports(monitor, config):
     task = asyncio.create_task(last_reports.keep_last_reports(monitor, config))
-    while not (monitor.list_reports() or task.done()):
+    while not (last_reports.list_reports(monitor) or task.done()):
         await asyncio.wait([task], timeout=0.001)
     task.cancel()
 
@@ -32,6 +32,6 @@ async def test_late_requests_since_an_old_backup_are_not_new(
         path.write_bytes(last_reports.encode_last_reports(fleet.monitor))
     fleet.send_report("box-0", 700, boot_id=boot_id, fields={"late_count": 1})
     assert fleet.monitor.telemetry.get_totals().late == expected_count
-    assert (fleet.monitor.classify_boxes()["box-0"] == "late") == bool(expected_count)
+    assert (fleet.read_states()["box-0"] == "late") == bool(expected_count)
     fleet.send_report("box-0", 710, boot_id=boot_id, fields={"late_count": 2})
     assert fleet.monitor.telemetry.get_totals().late == expected_count + 1

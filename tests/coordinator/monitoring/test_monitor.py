@@ -1,12 +1,12 @@
-from types import SimpleNamespace
-
 import pytest
+from msgspec.structs import replace
 
-from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
-from mirabel.coordinator.monitoring.telemetry import RETENTION_S, FleetTelemetry
-from mirabel.wire.boxes import DriftStatus
+from mirabel.coordinator.monitoring.telemetry import RETENTION_S
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import DriftStatus, Report
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
+from tests.support.batches import monitor_reports
 from tests.support.histories import create_manifest
 from tests.support.metrics import parse_metrics
 
@@ -93,15 +93,15 @@ async def test_late_requests_between_two_samples_appear_in_the_chart(fleet, clie
 
 
 @pytest.mark.parametrize("has_newer_report", [False, True])
-def test_a_restarted_replica_remembers_late_boxes(fleet, has_newer_report):
+async def test_a_restarted_replica_remembers_late_boxes(fleet, has_newer_report):
     for uptime_s, late_count in ((10, 0), (20, 1)):
         fleet.send_report("box-0", uptime_s, fields={"late_count": late_count})
     restarted = type(fleet)()
     if has_newer_report:
         restarted.send_report("box-0", 30, fields={"late_count": 1})
-    restarted.monitor.restore_reports(fleet.monitor.list_reports(), elapsed_s=10)
+    await restarted.restore_reports(fleet, elapsed_s=10)
     restarted.send_status()
-    assert restarted.monitor.classify_boxes() == {"box-0": "late"}
+    assert restarted.read_states() == {"box-0": "late"}
 
 
 async def test_a_box_that_missed_two_reports_adds_no_rate_and_is_offline(fleet, client):
@@ -128,7 +128,7 @@ def test_a_box_whose_last_two_rounds_were_lost_is_not_learning(fleet):
         rejected = (RejectedUpdate("box-3", "validation_failed"),)
         fleet.monitor.observe_manifest(create_manifest(number, rejected=rejected))
     fleet.send_status()
-    states = fleet.monitor.classify_boxes()
+    states = fleet.read_states()
     assert [states[key] for key in results] == [
         "not_learning",
         "serving",
@@ -148,7 +148,7 @@ def test_a_box_whose_last_two_updates_had_no_step_is_not_learning(fleet):
         updates = (CountedUpdate("box-0", "0" * 64, 1.0, note="no_compute"),)
         fleet.monitor.observe_manifest(create_manifest(number, updates=updates))
     fleet.send_status()
-    assert fleet.monitor.classify_boxes()["box-0"] == "not_learning"
+    assert fleet.read_states()["box-0"] == "not_learning"
 
 
 def test_one_lost_round_or_a_routine_rejection_is_no_warning(fleet):
@@ -163,9 +163,10 @@ def test_one_lost_round_or_a_routine_rejection_is_no_warning(fleet):
     assert [text.split(": ")[1] for text in fleet.monitor.list_warnings()] == ["box-2"]
 
 
-def test_short_rounds_do_not_make_a_box_silent_during_a_failover():
-    record = SimpleNamespace(received_s=0.0)
-    assert FleetTelemetry(1, round_period_s=1.0).is_reporting(record, 4.0)
+def test_short_rounds_do_not_make_a_box_silent_during_a_failover(fleet):
+    report = Report("box-0", DemandReport(1, 1, 1.0, *[(0, 0)] * 5), 1, 0.0, 0.0)
+    monitor = monitor_reports(replace(fleet.monitor.fleet, round_period_s=1.0), [report])
+    assert monitor.telemetry.find_reporting(monitor.clock() + 4.0).all()
 
 
 async def test_a_drift_alarm_that_outlasts_two_rounds_is_a_warning(fleet, client):
@@ -242,7 +243,7 @@ def test_delayed_report_of_the_previous_boot_counts_no_label_twice(fleet, boot_i
 async def test_revoked_box_is_not_counted_as_silent(fleet, client):
     for box_id in ("parked", "retired"):
         fleet.send_report(box_id, 10)
-    fleet.monitor.entries["retired"] = BoxEntry(revoked=True)
+    fleet.monitor.telemetry.register_box("retired", True)
     fleet.now_s += REPORT_AGE_MAX_S + 1
     fleet.send_status()
     assert (await read_metrics(client))["mirabel_fleet_boxes", "silent"] == 1

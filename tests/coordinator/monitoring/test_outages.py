@@ -3,12 +3,12 @@
 import asyncio
 from datetime import UTC, datetime, timedelta
 
+import numpy as np
 import pytest
 
 from mirabel.coordinator.fleet.guidance import GuidanceService
-from mirabel.coordinator.fleet.registry import BoxEntry
-from mirabel.coordinator.monitoring.box_states import summarize_box
-from mirabel.coordinator.monitoring.last_reports import follow_peer_silences
+from mirabel.coordinator.monitoring.box_states import summarize_boxes
+from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, list_reports
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
 from mirabel.learning.policy.policies import get_policy
 from tests.support.coordinators import run_embedded_replica
@@ -29,7 +29,7 @@ def read_demand_and_silent_count(fleet):
 
 
 @pytest.mark.parametrize("outage", ["pause", "no_majority", "restart"])
-def test_boxes_are_not_silent_and_demand_is_unknown_after_an_outage(fleet, outage):
+async def test_boxes_are_not_silent_and_demand_is_unknown_after_an_outage(fleet, outage):
     fleet.send_report("dead-before", 10)
     run_replica(fleet, 30)
     for box_id, uptime_s in (("alive", 10), ("alive", 20), ("dead-during", 20)):
@@ -40,8 +40,8 @@ def test_boxes_are_not_silent_and_demand_is_unknown_after_an_outage(fleet, outag
     elif outage == "no_majority":
         run_replica(fleet, 60, ready=False)
     else:
-        reports, fleet = fleet.monitor.list_reports(), type(fleet)()
-        fleet.monitor.restore_reports(reports, elapsed_s=30)
+        stopped, fleet = fleet, type(fleet)()
+        await fleet.restore_reports(stopped, elapsed_s=30)
         run_replica(fleet, 30, ready=False)
     run_replica(fleet, 3)
     assert read_demand_and_silent_count(fleet) == (None, 1)
@@ -60,16 +60,17 @@ def test_rates_of_a_box_end_once_its_report_is_overdue(fleet):
     assert read_demand_and_silent_count(fleet) == (0, 0)
 
 
-def test_list_of_boxes_omits_rates_that_are_overdue_or_restored(fleet):
+async def test_list_of_boxes_omits_rates_that_are_overdue_or_restored(fleet):
     def read_rate(fleet):
         telemetry, now = fleet.monitor.telemetry, datetime.now(UTC)
-        summary = summarize_box("box-0", "serving", telemetry, None, (), fleet.now_s, now)
+        row = np.array([0])
+        (summary,) = summarize_boxes(telemetry, row, row, (), fleet.now_s, now, [{}])
         return summary.offered_per_s
 
     for uptime_s in (10, 20):
         fleet.send_report("box-0", uptime_s)
     restarted = type(fleet)()
-    restarted.monitor.restore_reports(fleet.monitor.list_reports())
+    await restarted.restore_reports(fleet)
     assert (read_rate(fleet), read_rate(restarted)) == (30, None)
     run_replica(fleet, 16)
     assert read_rate(fleet) is None
@@ -81,12 +82,12 @@ def test_box_that_died_in_an_outage_of_all_replicas_is_not_serving(fleet):
     run_replica(fleet, 1)
     run_replica(fleet, 60, ready=False)
     run_replica(fleet, 1)
-    assert fleet.monitor.classify_boxes() == {"alive": "unknown", "dead": "unknown"}
+    assert fleet.read_states() == {"alive": "unknown", "dead": "unknown"}
     run_replica(fleet, 19)
     fleet.send_report("alive", 91, refused=(0, 0))
-    assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "unknown"}
+    assert fleet.read_states() == {"alive": "serving", "dead": "unknown"}
     run_replica(fleet, 7)
-    assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "silent"}
+    assert fleet.read_states() == {"alive": "serving", "dead": "silent"}
 
 
 def test_silence_after_the_close_does_not_change_a_reason(fleet):
@@ -106,7 +107,7 @@ def test_quiet_box_is_not_in_trouble_after_two_early_rounds(fleet):
         fields = {"upload_round": number, "upload_result": "early_round"}
         fleet.send_report("box-0", number, fields=fields, refused=(0, 0))
     fleet.send_status()
-    assert fleet.monitor.classify_boxes() == {"box-0": "serving"}
+    assert fleet.read_states() == {"box-0": "serving"}
 
 
 def test_commit_is_dated_by_its_decision_and_not_by_the_restart(fleet):
@@ -137,15 +138,11 @@ async def test_restarted_replica_does_not_count_earlier_rounds_again(tmp_path):
 
 @pytest.mark.parametrize(("state", "is_early"), [("revoked", 1), ("silent", 1), ("serving", 0)])
 async def test_small_fleet_commits_early_without_its_inactive_boxes(fleet, state, is_early):
-    guidance = GuidanceService(fleet.monitor.fleet, get_policy("dpp"), fleet.monitor, ())
-
-    def send_report(box_id, uptime_s, **changes):
-        fleet.send_report(box_id, uptime_s, **changes)
-        guidance.observe_report(fleet.monitor.get_last_report(box_id)[0])
-
+    guidance = GuidanceService(fleet.monitor.fleet, get_policy("dpp"), fleet.monitor)
+    fleet.observe_batch, send_report = guidance.observe_batch, fleet.send_report
     for box_id in ("box-0", "box-1", "box-2"):
         send_report(box_id, 1)
-    fleet.monitor.entries["box-2"] = BoxEntry(revoked=state == "revoked")
+    fleet.monitor.telemetry.register_box("box-2", state == "revoked")
     run_replica(fleet, 30 if state == "silent" else 3)
     guidance.advance_controller(is_leader=True)
     for box_id in ("box-0", "box-1"):
@@ -158,14 +155,16 @@ async def test_small_fleet_commits_early_without_its_inactive_boxes(fleet, state
 
 
 @pytest.mark.parametrize(("is_peer_ready", "expected"), [(True, "silent"), (False, "unknown")])
-def test_restarted_replica_adopts_the_silence_that_a_ready_peer_saw(fleet, is_peer_ready, expected):
+async def test_restarted_replica_adopts_the_silence_that_a_ready_peer_saw(
+    fleet, is_peer_ready, expected
+):
     fleet.send_report("box-0", 10, refused=(0, 0))
     restarted = type(fleet)()
-    restarted.monitor.restore_reports(fleet.monitor.list_reports(), elapsed_s=60)
+    await restarted.restore_reports(fleet, elapsed_s=60)
     run_replica(fleet, 60, ready=is_peer_ready)
-    restarted.monitor.restore_reports(fleet.monitor.list_reports())
+    await restarted.restore_reports(fleet)
     run_replica(restarted, 3)
-    assert restarted.monitor.classify_boxes() == {"box-0": expected}
+    assert restarted.read_states() == {"box-0": expected}
 
 
 async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
@@ -173,7 +172,7 @@ async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
 
     async def fetch_reports():
         has_asked.set()
-        return peer.monitor.list_reports()
+        return list_reports(peer.monitor)
 
     for replica in (fleet, peer):
         for box_id in ("alive", "dead"):
@@ -186,7 +185,7 @@ async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
     task = asyncio.create_task(follow_peer_silences(fleet.monitor, fetch_reports))
     await asyncio.wait_for(has_asked.wait(), 30)
     task.cancel()
-    assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "silent"}
+    assert fleet.read_states() == {"alive": "serving", "dead": "silent"}
 
 
 @pytest.mark.parametrize("source", ["last_reports", "registry"])
@@ -194,16 +193,18 @@ async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
 async def test_early_commits_count_the_known_boxes_after_a_restart(
     fleet, source, box_count, alarm_count_min
 ):
-    monitor = type(fleet)().monitor
-    guidance = GuidanceService(monitor.fleet, get_policy("dpp"), monitor, ())
+    restarted = type(fleet)()
+    guidance = GuidanceService(fleet.monitor.fleet, get_policy("dpp"), restarted.monitor)
+    restarted.observe_batch = guidance.observe_batch
     for index in range(box_count):
         fleet.send_report(f"box-{index}", 1, alarm_task_indices=(0,))
     if source == "registry":
-        monitor.entries.update(dict.fromkeys(fleet.monitor.telemetry.boxes, BoxEntry()))
+        for box_id in fleet.monitor.telemetry.box_ids:
+            restarted.monitor.telemetry.register_box(box_id, False)
     else:
-        monitor.restore_reports(fleet.monitor.list_reports(), elapsed_s=1)
+        await restarted.restore_reports(fleet, elapsed_s=1)
     guidance.advance_controller(is_leader=True)
     for index in range(alarm_count_min):
         assert guidance.limit_remaining_s(100) == pytest.approx(100)
-        guidance.observe_report(fleet.monitor.get_last_report(f"box-{index}")[0])
+        restarted.send_report(f"box-{index}", 1, alarm_task_indices=(0,))
     assert guidance.limit_remaining_s(100) < 50

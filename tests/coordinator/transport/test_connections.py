@@ -9,9 +9,10 @@ from types import SimpleNamespace
 from aiohttp import UnixConnector, web
 
 from mirabel.coordinator.api import bodies
+from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.transport import connections, listener
-from mirabel.coordinator.transport.transfers import create_session
-from mirabel.coordinator.transport.worker import Worker
+from mirabel.gateway.relay import Relay
+from mirabel.gateway.upstream import ReplicaLink
 from tests.support.waiting import wait_until_async
 
 LARGE_HEADERS = b"".join(b"X-%d: %s\r\n" % (index, b"a" * 8000) for index in range(120))
@@ -151,13 +152,14 @@ async def test_a_hung_handler_ends_after_its_client_has_left(monkeypatch):
         assert task.cancelled()
 
 
-async def test_a_worker_answers_a_request_whose_body_never_comes(monkeypatch):
+async def test_a_gateway_answers_a_request_whose_body_never_comes(monkeypatch):
     monkeypatch.setattr(bodies, "STALL_TIMEOUT_S", 0.01)
-    async with (
-        serve_application(socket.AF_UNIX) as replica,
-        create_session(UnixConnector(replica.address.decode())) as session,
-    ):
-        application = Worker(0, session, SimpleNamespace(post_file=None)).create_application()
+    async with serve_application(socket.AF_UNIX) as replica, contextlib.AsyncExitStack() as stack:
+        link = ReplicaLink(["http://replica"], "", lambda: UnixConnector(replica.address.decode()))
+        stack.push_async_callback(link.close)
+        application = web.Application(middlewares=[convert_errors])
+        relay = Relay(link, SimpleNamespace(post_file=None), 0)
+        application.router.add_route("*", "/hang", relay.relay_request)
         async with serve_application(application=application) as server:
             reader, _ = await server.send_bytes(encode_request(b"/hang", b"Content-Length: 9\r\n"))
             reply = asyncio.create_task(reader.readline())
@@ -166,7 +168,7 @@ async def test_a_worker_answers_a_request_whose_body_never_comes(monkeypatch):
             assert reply.result().split()[1] == b"408"
 
 
-async def test_the_workers_socket_refuses_another_user(monkeypatch):
+async def test_the_gateways_socket_refuses_another_user(monkeypatch):
     async with serve_application(socket.AF_UNIX) as server:
         assert await is_answered(*await server.send_bytes(b""))
         other_id = os.geteuid() + 1

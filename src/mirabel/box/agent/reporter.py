@@ -1,4 +1,4 @@
-"""Sends the box's demand counters, and receives the coordinators' directives in return."""
+"""Sends the box's demand counters, and receives the coordinators' directives."""
 
 import asyncio
 import contextlib
@@ -24,6 +24,7 @@ from mirabel.scheduling.upload_timing import get_wait_limit_s
 from mirabel.security.credentials import read_credential
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import RefusedError, UnavailableError
+from mirabel.wire.stream_keeper import StreamKeeper
 
 REPORT_BYTES = 1000
 # A refused credential stays refused until an operator acts.
@@ -53,7 +54,11 @@ class Reporter:
         self._witnesses = WitnessStore(context.config.data_dir, context.disk)
         state = context.shared_state
         self._live_counts = LiveCountLedger(state.live_counters, state.live_count_ledger)
-        self._signal = Signal()
+        self._signal, self._push_signal = Signal(), Signal()
+        self._streams = StreamKeeper(context.client, self, self._interval_s)
+        self._poll_timer: asyncio.TimerHandle | None = None
+        self._pushed: Directive | None = None  # the newest, until it is handled
+        self._round = 0  # of the last current directive
         self._failures = FailureLog("report")
         self._failed_time_s = -math.inf
         self._reported_round = 0  # `upload_round` of the last report
@@ -73,13 +78,45 @@ class Reporter:
         if self._planner.is_report_due(demand, has_new_result) or needs_directive:
             self._submit_demand(demand)
 
+    def accept_push(self, directive: Directive) -> None:
+        self._pushed = directive
+        self._push_signal.notify()
+
+    def accept_notice(self, round_number: int, is_from_standby: bool) -> None:
+        if round_number > self._round:
+            self._polls.record_notice(time.monotonic(), is_from_standby)
+            self._schedule_poll()
+
+    def accept_stream_loss(self) -> None:
+        self._polls.record_notice(time.monotonic())
+        self._schedule_poll()
+
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._streams.run())
+            tasks.create_task(self._follow_pushes())
+            while True:
+                self._polls.poll_time_s = math.inf
+                self._schedule_poll()
+                if self._context.budget.allows_transfer(Priority.REPORT, REPORT_BYTES):
+                    await self._send_report()
+                else:
+                    self._streams.close_streams()
+                self._schedule_poll()
+                await self._signal.wait()
+
+    def _schedule_poll(self) -> None:
+        if self._poll_timer is not None:
+            self._poll_timer.cancel()
+        if math.isfinite(delay_s := self._polls.poll_time_s - time.monotonic()):
+            self._poll_timer = asyncio.get_running_loop().call_later(delay_s, self._signal.notify)
+
+    async def _follow_pushes(self) -> None:
         while True:
-            self._polls.poll_time_s = math.inf
-            if self._context.budget.allows_transfer(Priority.REPORT, REPORT_BYTES):
-                await self._send_report()
-            timeout_s = self._polls.poll_time_s - time.monotonic()
-            await self._signal.wait(timeout_s if math.isfinite(timeout_s) else None)
+            await self._push_signal.wait()
+            if (directive := self._pushed) is not None:
+                self._pushed = None
+                await self._finish_directive(directive, self._on_directive(directive))
 
     async def _send_report(self) -> None:
         client = self._context.client
@@ -102,6 +139,7 @@ class Reporter:
                 client.credential = read_credential(self._context.config.credential_file)
             return
         self._failures.record_success()
+        self._pushed = None  # the reply is newer
         is_current = self._on_directive(directive)
         remaining_s = math.inf if directive.frozen else directive.remaining_s
         # An outage does not count towards a round's wait, so it makes no round overdue.
@@ -111,7 +149,14 @@ class Reporter:
             client.fail_over_from(client.current_url)
         else:
             self._live_counts.record_acknowledgement()
+        self._streams.record_reply(directive)
+        await self._finish_directive(directive, is_current)
+
+    async def _finish_directive(self, directive: Directive, is_current: bool) -> None:
+        self._round = directive.round if is_current else self._round
+        remaining_s = math.inf if directive.frozen else directive.remaining_s
         self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())
+        self._schedule_poll()
         if await self._witnesses.observe_directive(directive):
             self._signal.notify()
 

@@ -10,7 +10,7 @@ from mirabel.cli import options
 from mirabel.common.errors import InputError
 
 if TYPE_CHECKING:
-    from mirabel.cluster.plan import CoordinatorPlan
+    from mirabel.cluster.plan import CoordinatorPlan, GatewayPlan
 
 application = typer.Typer()
 
@@ -31,6 +31,14 @@ def initialize_fleet(
             help="Give it 1, 3 or 5 times. PORT defaults to 8400; etcd uses the next two ports.",
         ),
     ],
+    gateway_addresses: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--gateway",
+            metavar="HOST[:PORT]",
+            help="A gateway on a machine of its own. With any, boxes connect only to these.",
+        ),
+    ] = None,
     boxes: Annotated[int, typer.Option(min=0, max=100_000, help="`enroll` adds more.")] = 0,
     boxes_per_machine: Annotated[
         int, typer.Option(min=1, max=6000, help="Gives this many boxes in a row distinct ports.")
@@ -79,6 +87,7 @@ def initialize_fleet(
     if second_record_dir:
         check_record_directory(second_record_dir, node_data_dir)
     coordinators = _plan_coordinators(addresses)
+    gateways = tuple(_plan_gateway(item, "--gateway") for item in gateway_addresses or ())
     fleet_options = FleetOptions(
         sources=ModelSources(
             dataset=dataset,
@@ -100,6 +109,7 @@ def initialize_fleet(
     with plan_fleet(fleet_options, coordinators, box_ports, options.print_line) as plan:
         plan = dataclasses.replace(
             plan,
+            gateways=gateways,
             tls=True,
             start_frozen=frozen,
             data_root=node_data_dir.absolute(),
@@ -109,6 +119,8 @@ def initialize_fleet(
         provision_fleet(output_dir, plan)
     print(f"Copy each directory in {output_dir / 'nodes'} to its machine, and run there:")
     print("  mirabel coordinator config.toml    (with --bootstrap the first time)")
+    if gateways:
+        print("  mirabel gateway config.toml")
     print("  mirabel box config.toml")
     print(f"Keep {output_dir / 'operator'} private: it controls the fleet.")
 
@@ -118,7 +130,7 @@ def _plan_coordinators(addresses: list[str]) -> list["CoordinatorPlan"]:
 
     plans: list[CoordinatorPlan] = []
     for address in addresses:
-        host, port = _parse_address(address)
+        host, port = _parse_address(address, "--coordinator")
         if any(plan.host == host and abs(plan.port - port) < 3 for plan in plans):
             raise InputError(f"--coordinator {address}: ports on one host must be 3 or more apart")
         plans.append(
@@ -129,7 +141,14 @@ def _plan_coordinators(addresses: list[str]) -> list["CoordinatorPlan"]:
     return plans
 
 
-def _parse_address(address: str) -> tuple[str, int]:
+def _plan_gateway(address: str, parameter_name: str) -> "GatewayPlan":
+    from mirabel.cluster.plan import GatewayPlan
+
+    host, port = _parse_address(address, parameter_name)
+    return GatewayPlan(host=host, port=port)
+
+
+def _parse_address(address: str, parameter_name: str) -> tuple[str, int]:
     try:
         parts = urlsplit(f"//{address}")
         port = _DEFAULT_COORDINATOR_PORT if parts.port is None else parts.port
@@ -139,7 +158,7 @@ def _parse_address(address: str) -> tuple[str, int]:
             return host, port
     except ValueError:
         pass
-    raise InputError(f"--coordinator {address!r}: expected HOST or HOST:PORT")
+    raise InputError(f"{parameter_name} {address!r}: expected HOST or HOST:PORT")
 
 
 @application.command("coordinator", rich_help_panel=_PANEL)
@@ -161,6 +180,40 @@ def run_coordinator_node(
     if bootstrap:
         bootstrap_replica(config)
     run_coordinator(config)
+
+
+@application.command("add-gateway", rich_help_panel=_PANEL)
+def add_gateway_node(
+    address: Annotated[str, typer.Argument(metavar="HOST[:PORT]", help="PORT defaults to 8400.")],
+    data_dir: Annotated[Path, typer.Option(help="The fleet's directory, from `mirabel init`.")],
+) -> None:
+    """Write the directory of a new gateway. `revoke` withdraws it."""
+    from mirabel.cluster.gateways import add_gateway
+    from mirabel.cluster.layout import FleetLayout
+    from mirabel.common.toml_files import read_toml
+    from mirabel.gateway.config import GatewayConfig
+
+    config_file = add_gateway(FleetLayout(data_dir), _plan_gateway(address, "the address"))
+    print(f"Copy {config_file.parent} to its machine, and run there: mirabel gateway config.toml")
+    print(
+        f"Add {read_toml(config_file, GatewayConfig).url} to coordinator_urls in "
+        "operator/box-template.toml, and on the boxes that should use it."
+    )
+
+
+@application.command("gateway", rich_help_panel=_PANEL)
+def run_gateway_node(
+    config_file: Annotated[Path, typer.Argument(help="The gateway's config.toml.")],
+) -> None:
+    """Run a gateway on a machine of its own, until SIGINT or SIGTERM."""
+    from mirabel.common.logs import configure_logging
+    from mirabel.common.toml_files import read_toml
+    from mirabel.gateway.config import GatewayConfig
+    from mirabel.gateway.main import run_gateway
+
+    config = read_toml(config_file, GatewayConfig)
+    configure_logging(config.id, config.log_level)
+    run_gateway(config)
 
 
 @application.command("box", rich_help_panel=_PANEL)

@@ -15,10 +15,10 @@ READ_CHUNK_BYTES = 192 << 10  # aiohttp reads ahead of a large body's consumer b
 
 
 class DeferredBody(NamedTuple):
-    """A body that waits at a worker until `Frontend.save_body` asks for it."""
+    """A body that waits at a gateway until `ReplicaPort.save_body` asks for it."""
 
     size: int
-    worker_index: int
+    process_index: int
     token: str
 
 

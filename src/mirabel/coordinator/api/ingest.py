@@ -26,7 +26,7 @@ from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.rounds.closing_rule import UploadActivity
 from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, read_spooled
-from mirabel.coordinator.transport.frontend import Frontend
+from mirabel.coordinator.transport.replica_port import ReplicaPort
 from mirabel.coordinator.transport.transfers import COLLECTION_TIMEOUT_S
 from mirabel.learning.exchange.updates import InvalidUpdateError, get_update_bytes_max
 
@@ -54,12 +54,12 @@ class UploadClaim(NamedTuple):
 
 class Ingest:
     def __init__(
-        self, replica: Replica, aggregator: ModelAggregator, spool: UploadSpool, frontend: Frontend
+        self, replica: Replica, aggregator: ModelAggregator, spool: UploadSpool, port: ReplicaPort
     ) -> None:
         self._replica = replica
         self._aggregator = aggregator
         self.spool = spool
-        self._frontend = frontend
+        self._port = port
         self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
         self._update_bytes_max = get_update_bytes_max(aggregator.get_model(None))
         self._reserved_bytes = 0
@@ -80,7 +80,7 @@ class Ingest:
     def has_backlog(self) -> bool:
         """Whether uploads are waiting for the replicas, and not for their own links."""
         duration_s = asyncio.get_running_loop().time() - self._processing_since
-        return duration_s > PROCESSING_DURATION_MAX_S or self._frontend.has_backlog
+        return duration_s > PROCESSING_DURATION_MAX_S or self._port.has_backlog
 
     def describe_activity(self, failed_at: float) -> UploadActivity:
         """`failed_at` is the time of the latest failure that moved boxes."""
@@ -91,7 +91,7 @@ class Ingest:
             started_ids = {box_id for box_id in self._started[1] if box_id not in held_ids}
             self._started = (round_number, started_ids)
         # The kernel collects a slow body's bytes for a while before it delivers them.
-        receive_idle_s = self._frontend.receive_idle_s - COLLECTION_TIMEOUT_S * bool(
+        receive_idle_s = self._port.receive_idle_s - COLLECTION_TIMEOUT_S * bool(
             self._request_counts
         )
         idle_s = min(receive_idle_s, now - max(uploads.added_at, self._failed_at))
@@ -167,7 +167,7 @@ class Ingest:
         self, request: web.Request, claim: UploadClaim, check_ready: Callable[[], None]
     ) -> None:
         """Return once a manifest lists the update. After a 503, its box sends it again."""
-        await self._frontend.end_backlog(request)
+        await self._port.end_backlog(request)
         view, token = self._replica.view, object()
         waits = self._receipt_waits.setdefault(claim.box_id, deque(maxlen=REQUESTS_PER_BOX_MAX))
         waits.append(token)
@@ -195,7 +195,7 @@ class Ingest:
             try:
                 if offset < claim.size:
                     with self._change_processing_count(-1):
-                        await self._frontend.save_body(request, file.path, offset, is_from_box=True)
+                        await self._port.save_body(request, file.path, offset, is_from_box=True)
             except OSError as error:
                 if not isinstance(error, ConnectionError | TimeoutError):
                     spool.discard_file(file)  # it would keep a full disk full until the close

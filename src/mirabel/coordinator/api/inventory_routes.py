@@ -1,8 +1,10 @@
 """The operator's endpoints about boxes: the list, credentials, tags and missed rounds."""
 
+import asyncio
 import contextlib
 from datetime import UTC, datetime
 
+import numpy as np
 from aiohttp import hdrs, web
 
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
@@ -23,8 +25,8 @@ from mirabel.coordinator.fleet.explanation import (
     find_corrections,
 )
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
-from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
+from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_boxes
+from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, list_reports
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Head
 from mirabel.security.credentials import (
@@ -35,16 +37,24 @@ from mirabel.security.credentials import (
     verify_authorization,
 )
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
+from mirabel.wire.operator import (
+    BoxExplanation,
+    BoxPage,
+    BoxState,
+    BoxSummary,
+    Enrollment,
+    parse_tags,
+)
 
+_SUMMARIES_PER_ITERATION = 2000
 _CANCEL_PATH = "/v1/admin/cancel/{role:box|viewer|operator}/{name}"
 
 
 class InventoryRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, revocations: RevocationSync) -> None:
         self._node = node
         self._monitor = node.monitor
-        self._revocations = RevocationSync(node)
+        self._revocations = revocations
         self._commands = BoxCommands(
             node.membership.store, node.access, node.registry, node.config.restored_version
         )
@@ -82,34 +92,40 @@ class InventoryRoutes:
         variants = {
             parse_parameter("variant", item, NonNegativeInt) for item in query.getall("variant", [])
         }
-        records = monitor.telemetry.boxes
         with contextlib.suppress(MetadataUnavailableError):
             await registry.refresh_cache()
-        matches = sorted(
-            (BOX_STATES.index(state), box_id)
-            for box_id, state in monitor.classify_boxes().items()
-            if (not states or state in states)
-            and text in box_id.lower()
-            and (
-                not variants
-                or (box_id in records and records[box_id].report.serving_variant in variants)
-            )
-            and all(registry.get_tags(box_id).get(key) == value for key, value in tags)
-        )
-        now_s, wall_time = monitor.clock(), datetime.now(UTC)
-        boxes = [
-            summarize_box(
-                box_id,
-                BOX_STATES[state_index],
-                monitor.telemetry,
-                registry.entries.get(box_id),
-                monitor.known_task_names,
-                now_s,
-                wall_time,
-            )
-            for state_index, box_id in matches[:limit]
-        ]
+        telemetry, box_states = monitor.telemetry, monitor.classify_boxes()
+        mask = np.isin(box_states, [BOX_STATES.index(state) for state in states or BOX_STATES])
+        if variants:
+            mask &= telemetry.has_reported & np.isin(telemetry.statuses["variant"], list(variants))
+        matches = list(zip(box_states[mask].tolist(), telemetry.box_ids[mask], strict=True))
+        if text or tags:
+            matches = [
+                (state, box_id)
+                for state, box_id in matches
+                if text in box_id.lower()
+                and all(registry.get_tags(box_id).get(key) == value for key, value in tags)
+            ]
+        page, boxes = sorted(matches)[:limit], []
+        for start in range(0, len(page), _SUMMARIES_PER_ITERATION):
+            boxes += self._summarize_boxes(page[start : start + _SUMMARIES_PER_ITERATION])
+            await asyncio.sleep(0)
         return create_json_reply(BoxPage(len(matches), boxes))
+
+    def _summarize_boxes(self, matches: list[tuple[int, str]]) -> list[BoxSummary]:
+        """Each match is an index in `BOX_STATES` and a box's id."""
+        monitor, get_tags = self._monitor, self._node.registry.get_tags
+        matches = [item for item in matches if item[1] in monitor.telemetry.indices]
+        box_ids = [box_id for _, box_id in matches]
+        return summarize_boxes(
+            monitor.telemetry,
+            monitor.telemetry.find_indices(box_ids),
+            np.array([state for state, _ in matches]),
+            monitor.known_task_names,
+            monitor.clock(),
+            datetime.now(UTC),
+            [dict(get_tags(box_id)) for box_id in box_ids],
+        )
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")
@@ -223,7 +239,7 @@ class InventoryRoutes:
 
     async def _post_last_reports(self, request: web.Request) -> web.Response:
         verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
-        return web.Response(body=encode_frame_header(self._monitor.list_reports()))
+        return web.Response(body=encode_frame_header(list_reports(self._monitor)))
 
 
 def _parse_box_id(request: web.Request) -> str:

@@ -39,8 +39,9 @@ logger = logging.getLogger(__name__)
 
 
 class MaintenanceRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, revocations: RevocationSync) -> None:
         self._node = node
+        self._revocations = revocations
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -117,7 +118,7 @@ class MaintenanceRoutes:
             content = self._node.aggregator.initial_model  # a further copy of version 1
             if await asyncio.to_thread(compute_digest, content) != key.digest:
                 raise
-        return await self._node.frontend.transfers.send_content(request, key.digest, content)
+        return await self._node.port.transfers.send_content(request, key.digest, content)
 
     async def _get_operator_revision(self, request: web.Request) -> web.Response:
         await self._node.admit_request(request, "replica", allows_halt=True)
@@ -129,5 +130,5 @@ class MaintenanceRoutes:
         precondition = parse_precondition(request)
         credential = await self._node.access.enroll(OPERATOR_NAME, "operator", precondition)
         logger.warning("operator_credential_replaced")
-        await RevocationSync(self._node).wait_for_peers()
+        await self._revocations.wait_for_peers()
         return web.Response(text=credential)

@@ -1,6 +1,7 @@
 """The operator's endpoints about the fleet as a whole, and the health check."""
 
 import asyncio
+import heapq
 
 import msgspec
 from aiohttp import web
@@ -31,6 +32,8 @@ class OperatorRoutes:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
+            web.get("/livez", self._get_liveness),
+            web.get("/readyz", self._get_readiness),
             web.get("/v1/health", self._get_health),
             web.get("/v1/status", self._get_status),
             web.get("/v1/manifests", self._get_manifests),
@@ -43,6 +46,14 @@ class OperatorRoutes:
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
         ]
 
+    async def _get_liveness(self, _: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def _get_readiness(self, _: web.Request) -> web.Response:
+        if reason := remove_witness_id(self._node.waiting_reason):
+            raise RequestError(503, "unavailable", f"{self._node.config.id} is not ready: {reason}")
+        return web.Response(text="ok\n")
+
     async def _get_health(self, _: web.Request) -> web.Response:
         status = self._node.get_status()
         if reason := remove_witness_id(status.blocked_reason):
@@ -51,8 +62,8 @@ class OperatorRoutes:
             raise RequestError(503, "unavailable", f"{status.id} is not ready: {reason}")
         if status.fault:
             raise RequestError(503, "replica_fault", f"{status.id}: {status.fault}")
-        # An upload that waits in a silent worker should reconnect.
-        has_backlog = self._node.ingest.has_backlog and not self._node.frontend.has_silent_worker
+        # An upload that waits in a silent gateway should reconnect.
+        has_backlog = self._node.ingest.has_backlog and not self._node.port.pool.has_silent_process
         return create_json_reply(Health(has_upload_backlog=has_backlog))
 
     async def _get_status(self, request: web.Request) -> web.Response:
@@ -63,8 +74,9 @@ class OperatorRoutes:
         except (MetadataUnavailableError, TimeoutError):
             return create_json_reply(self._get_restricted_status())
         box_counts = self._node.monitor.count_boxes_by_version()
-        records = self._node.monitor.telemetry.boxes
-        box_ids = sorted(key for key, item in records.items() if not item.report.has_version_floor)
+        telemetry = self._node.monitor.telemetry
+        lacks_floor = telemetry.has_reported & ~telemetry.statuses["has_version_floor"]
+        box_ids = telemetry.box_ids[lacks_floor].tolist()
         status = self._node.get_status()
         status = msgspec.structs.replace(
             status,
@@ -72,7 +84,7 @@ class OperatorRoutes:
             box_counts_by_version=box_counts,
             live_errors=tuple(self._node.monitor.compare_variants()),
             box_count_without_record=len(box_ids),
-            box_ids_without_record=tuple(box_ids[:LISTED_ID_COUNT_MAX]),
+            box_ids_without_record=tuple(heapq.nsmallest(LISTED_ID_COUNT_MAX, box_ids)),
         )
         return create_json_reply(status)
 

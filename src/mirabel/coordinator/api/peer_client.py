@@ -37,12 +37,12 @@ from mirabel.coordinator.protocol.messages import (
     UnavailableError,
 )
 from mirabel.coordinator.replication.heartbeat import Heartbeat
-from mirabel.coordinator.transport.frontend import Frontend
+from mirabel.coordinator.transport.replica_port import ReplicaPort
 from mirabel.security.credentials import AuthorizationError
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
-UPLOAD_PATH = "/v1/replica/uploads"  # a `StoreUpload`, whose payload a worker writes to a file
+UPLOAD_PATH = "/v1/replica/uploads"  # a `StoreUpload`, whose payload a gateway writes to a file
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its bytes have arrived
 FRAME_BYTES_MAX = 1 << 30
@@ -63,7 +63,7 @@ _forwarded_file = ContextVar[Path | None]("forwarded_file", default=None)
 
 @contextlib.contextmanager
 def forward_from_file(path: Path | None) -> Iterator[None]:
-    """Send a `StoreUpload` inside this block. A worker reads its payload from any `path`."""
+    """Send a `StoreUpload` inside this block. A gateway reads its payload from any `path`."""
     token = _forwarded_file.set(path)
     try:
         yield
@@ -105,7 +105,7 @@ class PeerClient:
         self,
         config: CoordinatorConfig,
         secret: bytes,
-        frontend: Frontend,
+        port: ReplicaPort,
         get_disk_fault: Callable[[], str | None],
         verify_cluster: Callable[[str, str | None], Awaitable[None]],
     ) -> None:
@@ -113,7 +113,7 @@ class PeerClient:
         self._own_id = config.id
         self._get_disk_fault = get_disk_fault
         self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
-        self._frontend = frontend
+        self._port = port
         self.partial_blobs = PartialBlobs(decode_frame)
         self._headers = create_peer_headers(config, secret)
 
@@ -128,7 +128,7 @@ class PeerClient:
     ) -> tuple[Reply, Bytes]:
         async with self._bound_call(replica_id) as restart_timeout:
             if isinstance(request, StoreUpload):
-                # The first attempt takes the workers' route, which is faster but cannot resume.
+                # The first attempt takes the gateways' route, which is faster but cannot resume.
                 sent_digests = self.states[replica_id].large_upload_digests
                 if len(payload) >= RESUMED_BYTES_MIN:
                     if request.entry.digest in sent_digests:
@@ -233,7 +233,7 @@ class PeerClient:
     async def _send_upload(self, replica_id: str, request: StoreUpload, payload: Bytes) -> Reply:
         url, prefix = self.states[replica_id].url + UPLOAD_PATH, encode_frame_header(request)
         with _convert_errors(replica_id):
-            response = await self._frontend.post_file(
+            response = await self._port.post_file(
                 url, self._headers, prefix, _forwarded_file.get(), payload
             )
             reply: Reply = _decode_response(*response, Reply)[0]
@@ -273,7 +273,7 @@ class PeerClient:
     ) -> tuple[Any, Bytes]:
         url, prefix = self.states[replica_id].url + path, encode_frame_header(message)
         with _convert_errors(replica_id):
-            response = await self._frontend.transfers.post_content(
+            response = await self._port.transfers.post_content(
                 url, self._headers, prefix, payload, on_progress, reply_frame
             )
             return _decode_response(*response, reply_type)

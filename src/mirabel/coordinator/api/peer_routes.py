@@ -79,7 +79,7 @@ class PeerRoutes:
             raise RequestError(400, "wrong_size", "the frame is empty")
         spool, replica = self._node.ingest.spool, self._node.replica
         with spool.create_temporary_path() as path:
-            await self._node.frontend.save_body(request, path, 0, is_from_box=False)
+            await self._node.port.save_body(request, path, 0, is_from_box=False)
             # Cancellation does not stop the thread, and its file must not escape the index.
             entry, payload, is_new = await asyncio.shield(self._keep_upload(spool, path, size))
         if is_new:

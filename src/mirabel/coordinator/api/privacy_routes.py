@@ -44,16 +44,15 @@ class PrivacyRoutes:
 
 
 def list_active_box_ids(node: Node) -> set[str]:
-    entries = node.registry.entries
-    revoked_ids = {box_id for box_id, entry in entries.items() if entry.revoked}
-    return (entries.keys() | node.monitor.telemetry.boxes.keys()) - revoked_ids
+    telemetry = node.monitor.telemetry
+    return set(telemetry.box_ids[~telemetry.records["is_revoked"]])
 
 
 def list_privacy_warnings(node: Node) -> list[str]:
     """Warn if the setting does not suit the fleet's size. The size changes no stored state."""
     if node.waiting_reason is not None:
         return []
-    box_count = len(list_active_box_ids(node))
+    box_count = int((~node.monitor.telemetry.records["is_revoked"]).sum())
     is_shared = node.get_fleet_state().shares_small_steps
     if is_shared and box_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
         return [

@@ -20,7 +20,7 @@ from mirabel.coordinator.rounds.commands import (
     Precondition,
 )
 from mirabel.learning.exchange.updates import InvalidUpdateError
-from mirabel.security.credentials import AuthenticationError, AuthorizationError
+from mirabel.security.credentials import AuthenticationError, AuthorizationError, Identity
 from mirabel.wire.boxes import ErrorReply
 
 logger = logging.getLogger(__name__)
@@ -87,6 +87,11 @@ def create_command_reply(request: web.Request, result: object, record: object) -
     if request.query.get("record") == "true":
         return create_json_reply((result, record))
     return web.Response(status=204) if result is None else create_json_reply(result)
+
+
+def check_owner(identity: Identity, box_id: str) -> None:
+    if identity.name != box_id:
+        raise AuthorizationError(f"the credential belongs to {identity.name}, not to {box_id}")
 
 
 def parse_precondition(request: web.Request) -> Precondition:

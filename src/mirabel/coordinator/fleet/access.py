@@ -48,6 +48,7 @@ class AccessControl:
         self._secret = secret
         self._store = store
         self._generations: dict[str, int] = {}
+        self.changed_box_ids: list[str] = []  # it only grows, so a reader can keep its position
         self._revision = 0
         self._loaded_at_s: float | None = None  # when the last successful read began
         self._has_read_failed = False
@@ -62,19 +63,26 @@ class AccessControl:
         `confirm` before a change. An older cache, or a generation that differs, causes a read.
         """
         identity = verify_authorization(self._secret, header, *roles)
-        if self._loaded_at_s is None:
-            raise MetadataUnavailableError("this replica has not read the revocations yet")
-        is_stale = asyncio.get_running_loop().time() - self._loaded_at_s > CACHE_AGE_MAX_S
-        if is_stale and self._has_read_failed:  # waiting for a read would delay a failover
-            raise MetadataUnavailableError(_NO_QUORUM_MESSAGE)
-        if is_stale or not self._is_valid(identity):
+        await self.check_cache()
+        if not self.is_valid(identity):
             await self.confirm(identity)
         return identity
+
+    async def check_cache(self) -> float:
+        """Return for how much longer the cached generations may be used, or raise."""
+        if self._loaded_at_s is None:
+            raise MetadataUnavailableError("this replica has not read the revocations yet")
+        loop = asyncio.get_running_loop()
+        if loop.time() - self._loaded_at_s > CACHE_AGE_MAX_S:
+            if self._has_read_failed:  # waiting for a read would delay a failover
+                raise MetadataUnavailableError(_NO_QUORUM_MESSAGE)
+            await self.refresh_cache()
+        return max(self._loaded_at_s + CACHE_AGE_MAX_S - loop.time(), 0.0)
 
     async def confirm(self, identity: Identity) -> None:
         """Check linearizably that `identity` is not revoked. Concurrent calls share one read."""
         await self.refresh_cache()
-        if not self._is_valid(identity):
+        if not self.is_valid(identity):
             raise InvalidGenerationError(identity)
 
     async def read_revision(self, name: str, role: Role) -> int:
@@ -156,6 +164,8 @@ class AccessControl:
                 return False
             for key, entry in entries.items():
                 self._generations[key] = int(entry.value)
+                if key.startswith(prefix := get_generation_key("box", "")):
+                    self.changed_box_ids.append(key.removeprefix(prefix))
                 self._revision = max(self._revision, entry.revision)
             self._loaded_at_s = started_s
             return True
@@ -163,7 +173,7 @@ class AccessControl:
     def get_box_generation(self, box_id: str) -> int:
         return self._generations.get(get_generation_key("box", box_id), 0)
 
-    def _is_valid(self, identity: Identity) -> bool:
+    def is_valid(self, identity: Identity) -> bool:
         key = get_generation_key(identity.role, identity.name)
         return identity.generation == self._generations.get(key, 0)
 
@@ -175,4 +185,5 @@ def compute_next_generation(generation: int, command_hash: int = 0) -> int:
 
 
 def get_generation_key(role: Role, name: str) -> str:
-    return f"{GENERATIONS_PREFIX}{role}/{name}"
+    """Gateways share the boxes' names, so the same command revokes either, also after a restore."""
+    return f"{GENERATIONS_PREFIX}{'box' if role == 'gateway' else role}/{name}"

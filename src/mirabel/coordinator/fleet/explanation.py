@@ -8,8 +8,10 @@ That result is shown beside the reason, and never replaces it.
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 
-from mirabel.coordinator.fleet.registry import BoxEntry
-from mirabel.coordinator.monitoring.telemetry import FleetTelemetry
+import numpy as np
+
+from mirabel.coordinator.monitoring.report_batches import NO_RESULT
+from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Mask, count_values
 from mirabel.wire.manifest import Manifest
 
 Absences = dict[str, tuple[str, ...]]  # box ids by reason
@@ -37,6 +39,7 @@ _REASONS = {
     "round_closed": "the round closed while the box was down",
     "canary": "it serves a canary, which is never trained",
     "nothing_new": "it had nothing new to teach, so it saved the bytes",
+    "not_invited": "it was not in this round's cohort, so it keeps its labels for a later one",
     "early_round": "the round ended early for a drift, and only boxes with a drift upload then",
     "byte_budget": "its byte budget did not cover the upload",
     "unfinished": _UNFINISHED,
@@ -56,6 +59,7 @@ _REMARKS = {
     "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
     "variant_exists": " Its drift already had a variant, in which its labels count next.",
+    "after_gate": " The stable model's gate had begun without it; its labels count next time.",
     "dominated_refused_step": " It dominated a step that the gate refused.",
 }
 
@@ -66,7 +70,6 @@ def is_ended_by_command(manifest: Manifest) -> bool:
 
 def find_absences(
     telemetry: FleetTelemetry,
-    entries: Mapping[str, BoxEntry],
     round_number: int,
     base_version: int,
     uploader_ids: Collection[str],
@@ -74,37 +77,42 @@ def find_absences(
     upload_reasons: Mapping[str, str],
 ) -> Absences:
     """`upload_reasons` says why each upload that the replicas have seen would not count."""
-    records, reasons = telemetry.boxes, {}
-    for box_id in {*records, *entries, *upload_reasons} - set(uploader_ids):
-        record = records.get(box_id)
-        result = record.upload_results.get(round_number) if record else None
-        if box_id in entries and entries[box_id].revoked:
-            reasons[box_id] = "revoked"
-        elif box_id in upload_reasons or result == "uploaded":
-            reasons[box_id] = upload_reasons.get(box_id, "late")
-        elif result is not None:
-            reasons[box_id] = result
-        elif record is None or not telemetry.is_reporting(record, now_s):
-            reasons[box_id] = "offline"
-        elif record.report.serving_version < base_version:
-            reasons[box_id] = "model_behind"
-        elif record.report.announced_round == round_number:
-            reasons[box_id] = "late"
-        else:
-            reasons[box_id] = "no_attempt"
-    return group_by_reason(reasons)
+    statuses, groups = telemetry.statuses, defaultdict[str, list[str]](list)
+    remaining = ~telemetry.select_boxes(uploader_ids)
+
+    def assign_reason(reason: str, mask: Mask) -> None:
+        groups[reason] += telemetry.box_ids[remaining & mask].tolist()
+        remaining[mask] = False
+
+    assign_reason("revoked", telemetry.records["is_revoked"])
+    for box_id in upload_reasons.keys() - {*uploader_ids, *groups["revoked"]}:
+        groups[upload_reasons[box_id]].append(box_id)
+    remaining &= ~telemetry.select_boxes(upload_reasons)
+    results = telemetry.find_results(round_number)
+    for result in count_values(results[remaining]).keys() - {NO_RESULT}:
+        assign_reason(_get_reason(telemetry, result), results == result)
+    assign_reason("offline", ~telemetry.find_reporting(now_s))
+    assign_reason("model_behind", statuses["version"] < base_version)
+    assign_reason("late", statuses["announced_round"] == round_number)
+    assign_reason("not_invited", statuses["is_uninvited"])
+    assign_reason("no_attempt", np.ones_like(remaining))
+    return {reason: tuple(sorted(box_ids)) for reason, box_ids in groups.items() if box_ids}
 
 
 def find_corrections(telemetry: FleetTelemetry, manifest: Manifest) -> Absences:
     """Return the results for the round of `manifest` that boxes reported after it was decided."""
-    records, reasons = telemetry.boxes, {}
+    results, reasons = telemetry.find_results(manifest.round), {}
     for recorded, box_ids in manifest.absent.items():
-        for box_id in records.keys() & box_ids:
-            record = records[box_id]
-            result = record.upload_results.get(manifest.round, recorded)
-            if (result := "late" if result == "uploaded" else result) != recorded:
-                reasons[box_id] = result
+        for box_id in telemetry.indices.keys() & box_ids:
+            result = int(results[telemetry.indices[box_id]])
+            if result != NO_RESULT and (reason := _get_reason(telemetry, result)) != recorded:
+                reasons[box_id] = reason
     return group_by_reason(reasons)
+
+
+def _get_reason(telemetry: FleetTelemetry, result: int) -> str:
+    name = telemetry.get_result_name(result)
+    return "late" if name == "uploaded" else name
 
 
 def _apply_corrections(absent: Absences, corrections: Absences) -> Absences:

@@ -1,7 +1,8 @@
 """Detects two boxes with one id, and nodes whose `[fleet]` table differs from this replica's."""
 
+import heapq
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from mirabel.wire.boxes import Report
@@ -28,8 +29,8 @@ class MismatchDetector:
         # By warning, when each node last gave cause for it.
         self._causes: defaultdict[str, dict[str, float]] = defaultdict(dict)
 
-    def observe_report(self, report: Report, now_s: float) -> int:
-        """Return the sender's index among the boxes that use its id, which is normally 0."""
+    def observe_report(self, report: Report, now_s: float) -> None:
+        """Call this at least for each report whose boot or settings may be unexpected."""
         self.observe_settings(report.box_id, report.settings_checksums, now_s)
         history, boot_id = self._histories[report.box_id], report.demand.boot_id
         recent = [item for item in history.report_times_s.items() if now_s - item[1] < EXPIRY_S]
@@ -41,8 +42,6 @@ class MismatchDetector:
             if history.alternation_count >= ALTERNATION_COUNT_MIN:
                 self._causes["several boxes use the same id"][report.box_id] = now_s
         times_s[boot_id], history.last_boot_id = now_s, boot_id
-        is_shared = history.alternation_count >= ALTERNATION_COUNT_MIN
-        return list(times_s).index(boot_id) if is_shared else 0
 
     def observe_settings(self, node_id: str, checksums: bytes, now_s: float) -> None:
         if checksums != self.settings_checksums:
@@ -60,8 +59,8 @@ class MismatchDetector:
         return tuple(f"{text}: {format_ids(ids)}" for text, ids in self._causes.items() if ids)
 
 
-def format_ids(node_ids: Iterable[str]) -> str:
-    ordered = sorted(node_ids)
-    omitted_count = len(ordered) - LISTED_ID_COUNT_MAX
+def format_ids(node_ids: Collection[str], count: int = 0) -> str:
+    """`count` is the number of all ids, if `node_ids` has only the first."""
+    omitted_count = (count or len(node_ids)) - LISTED_ID_COUNT_MAX
     suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
-    return ", ".join(ordered[:LISTED_ID_COUNT_MAX]) + suffix
+    return ", ".join(heapq.nsmallest(LISTED_ID_COUNT_MAX, node_ids)) + suffix

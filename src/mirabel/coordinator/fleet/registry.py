@@ -5,7 +5,7 @@ The entries are in the metadata store. They inform and select; `access` alone de
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Self
 
 import msgspec
@@ -62,7 +62,12 @@ class BoxSnapshot(Message, frozen=True):
 
 
 class BoxRegistry:
-    def __init__(self, store: MetadataStore) -> None:
+    def __init__(
+        self, store: MetadataStore, on_change: Callable[[str, bool], None] = lambda *_: None
+    ) -> None:
+        """`on_change` gets a box's id, and whether it is revoked."""
+        self._on_change = on_change
+        self.changed_ids: list[str] = []  # it only grows, so a reader can keep its position
         self.entries: dict[str, BoxEntry] = {}  # a cache, up to `REFRESH_PERIOD_S` old
         self._store = store
         self._revision = 0
@@ -78,6 +83,8 @@ class BoxRegistry:
             for key, stored in changes.items():
                 box_id = key.removeprefix(REGISTRY_PREFIX)
                 self.entries[box_id] = msgspec.json.decode(stored.value, type=BoxEntry)
+                self.changed_ids.append(box_id)
+                self._on_change(box_id, self.entries[box_id].revoked)
                 self._revision = max(self._revision, stored.revision)
 
     async def refresh_periodically(self) -> None:

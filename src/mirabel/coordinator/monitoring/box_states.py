@@ -1,13 +1,24 @@
 """Each box's state, as `mirabel boxes` and the dashboard show it."""
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import heapq
+from collections.abc import Collection, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import get_args
 
-from mirabel.coordinator.fleet.registry import BoxEntry
-from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry, split_usage
+import numpy as np
+
+from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
+from mirabel.coordinator.monitoring.report_batches import (
+    BOX_COUNTER_COUNT,
+    FAULTY_CAMERA_STATES,
+    NO_RESULT,
+    TASK_COUNTER_COUNT,
+    Vector,
+    compute_checksum,
+)
+from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Indices, Mask
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
+from mirabel.wire.boxes import Report
 from mirabel.wire.operator import BoxState, BoxSummary, CameraSummary
 
 LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
@@ -15,141 +26,140 @@ REFUSAL_RATE_MAX = 0.02
 VERSION_LAG_MAX = 2
 
 BOX_STATES: tuple[BoxState, ...] = get_args(BoxState)
-_UNREGISTERED = BoxEntry()
 # The upload results after which a box has nothing left to teach.
-_HEALTHY_RESULTS = frozenset({"uploaded", "nothing_new", "early_round", "canary"})
+_HEALTHY_RESULTS = ("uploaded", "nothing_new", "early_round", "canary", "not_invited")
 
 
 def classify_boxes(
-    telemetry: FleetTelemetry,
-    entries: Mapping[str, BoxEntry],
-    not_learning_ids: Collection[str],
-    version: int,
-    now_s: float,
-) -> dict[str, BoxState]:
-    """Return the state of every box that has reported or is in the registry."""
-
-    def classify_box(box_id: str) -> BoxState:
-        record = telemetry.boxes.get(box_id)
-        if entries.get(box_id, _UNREGISTERED).revoked:
-            return "revoked"
-        if record is None:
-            return "never_reported"
-        if not telemetry.is_reporting(record, now_s):
-            return "silent"
-        state = _classify_reporting_box(record, box_id in not_learning_ids, version, now_s)
-        is_overridden = BOX_STATES.index(state) > BOX_STATES.index("unknown")
-        if is_overridden and not telemetry.has_recent_report(record, now_s):
-            return "unknown"
-        return state
-
-    return {box_id: classify_box(box_id) for box_id in telemetry.boxes.keys() | entries.keys()}
+    telemetry: FleetTelemetry, not_learning_ids: Collection[str], version: int, now_s: float
+) -> Indices:
+    """Return each row's index in `BOX_STATES`."""
+    records, statuses = telemetry.records, telemetry.statuses
+    offered, refused = _sum_task_rates(telemetry.rates)
+    conditions: dict[BoxState, Mask] = {  # the first that holds applies
+        "revoked": records["is_revoked"],
+        "never_reported": ~telemetry.has_reported,
+        "silent": ~telemetry.find_reporting(now_s),
+        "hung": statuses["hang_age_s"] < LATE_DURATION_S,
+        "not_serving": statuses["version"] == 0,
+        "late": now_s - records["last_late_s"] < LATE_DURATION_S,
+        "unknown": ~telemetry.find_recently_heard(now_s),
+        "behind": version - statuses["version"] > VERSION_LAG_MAX,
+        "not_learning": telemetry.select_boxes(not_learning_ids),
+        "drifting": statuses["has_alarm"],
+        "refusing": refused > REFUSAL_RATE_MAX * offered,
+    }
+    choices = [BOX_STATES.index(state) for state in conditions]
+    return np.select(list(conditions.values()), choices, BOX_STATES.index("serving"))
 
 
 def find_learning_failures(
-    records: Iterable[BoxRecord], rejections: Sequence[Mapping[str, str]]
+    telemetry: FleetTelemetry, is_reporting: Mask, rejections: Sequence[Mapping[str, str]]
 ) -> dict[str, str]:
     """Return the latest cause for each box whose training was lost in both of its last rounds.
 
     `rejections` has the reasons by box of the last two decided rounds.
     """
     failures = {}
-    for record in records:
-        box_id, results = record.report.box_id, record.upload_results
-        if len(results) > 1 and _HEALTHY_RESULTS.isdisjoint(results.values()):
-            failures[box_id] = results[max(results)]
-        elif len(rejections) > 1 and all(box_id in reasons for reasons in rejections):
-            failures[box_id] = rejections[-1][box_id]
-    return failures
+    if len(rejections) > 1:
+        box_ids = [key for key in rejections[-1] if key in rejections[0]]
+        reporting_ids = telemetry.box_ids[telemetry.select_boxes(box_ids) & is_reporting]
+        failures = {box_id: rejections[-1][box_id] for box_id in reporting_ids}
+    healthy = [NO_RESULT, *(compute_checksum(name.encode()) for name in _HEALTHY_RESULTS)]
+    results, previous_results = telemetry.statuses["result"], telemetry.records["previous_result"]
+    mask = is_reporting & ~np.isin(results, healthy) & ~np.isin(previous_results, healthy)
+    causes = map(telemetry.get_result_name, results[mask].tolist())
+    return failures | dict(zip(telemetry.box_ids[mask], causes, strict=True))
 
 
-def count_states(states: Mapping[str, BoxState]) -> dict[BoxState, int]:
-    counts = Counter(states.values())
-    return {state: counts[state] for state in BOX_STATES}
+def count_states(states: Indices) -> dict[BoxState, int]:
+    counts = np.bincount(states, minlength=len(BOX_STATES))
+    return dict(zip(BOX_STATES, counts.tolist(), strict=True))
 
 
-def _classify_reporting_box(
-    record: BoxRecord, is_not_learning: bool, version: int, now_s: float
-) -> BoxState:
-    if record.report.hang_age_s is not None and record.report.hang_age_s < LATE_DURATION_S:
-        return "hung"
-    if record.report.serving_version == 0:
-        return "not_serving"
-    if now_s - record.last_late_s < LATE_DURATION_S:
-        return "late"
-    if version - record.report.serving_version > VERSION_LAG_MAX:
-        return "behind"
-    if is_not_learning:
-        return "not_learning"
-    if record.report.demand.alarm_task_indices:
-        return "drifting"
-    rates = split_usage(record.rates)
-    # Python's sum is several times faster than NumPy's for a few tasks.
-    is_refusing = sum(rates.refused.tolist()) > REFUSAL_RATE_MAX * sum(rates.offered.tolist())
-    return "refusing" if is_refusing else "serving"
-
-
-def summarize_cameras(record: BoxRecord, task_names: Sequence[str]) -> tuple[CameraSummary, ...]:
+def summarize_cameras(report: Report, task_names: Sequence[str]) -> tuple[CameraSummary, ...]:
     routes: dict[int | str, str] = {ALL_TASKS_CAMERA: "_all"}
     routes.update(enumerate(task_names))
     return tuple(
         CameraSummary(routes.get(item.id, str(item.id)), item.state, item.variant)
-        for item in record.report.drift.cameras
+        for item in report.drift.cameras
     )
 
 
-def group_cameras(records: Iterable[BoxRecord], task_names: Sequence[str]) -> dict[str, list[str]]:
-    """Return BOX/CAMERA for the cameras in each state other than `ok`."""
-    groups: dict[str, list[str]] = {}
-    for record in records:
-        if any(item.state != "ok" for item in record.report.drift.cameras):
-            for item in summarize_cameras(record, task_names):
-                groups.setdefault(item.state, []).append(f"{record.report.box_id}/{item.id}")
-    return {state: sorted(groups[state]) for state in sorted(groups.keys() - {"ok"})}
+def list_camera_warnings(
+    telemetry: FleetTelemetry, is_reporting: Mask, task_names: Sequence[str]
+) -> list[str]:
+    """Name the first cameras, as BOX/CAMERA, in each state other than `ok`."""
+    warnings, counts = [], telemetry.statuses["camera_counts"] * is_reporting[:, None]
+    for state, column in zip(FAULTY_CAMERA_STATES, counts.T, strict=True):
+        box_ids = heapq.nsmallest(LISTED_ID_COUNT_MAX, telemetry.box_ids[column > 0].tolist())
+        camera_ids = [
+            f"{box_id}/{item.id}"
+            for box_id in box_ids
+            if (report := telemetry.get_report(telemetry.indices[box_id]))
+            for item in summarize_cameras(report, task_names)
+            if item.state == state
+        ]
+        if camera_ids:
+            warnings.append(f"cameras are {state}: {format_ids(camera_ids, int(column.sum()))}")
+    return warnings
 
 
-def summarize_box(
-    box_id: str,
-    state: BoxState,
+def summarize_boxes(
     telemetry: FleetTelemetry,
-    entry: BoxEntry | None,
+    indices: Indices,
+    states: Indices,
     task_names: Sequence[str],
     now_s: float,
     wall_time: datetime,
-) -> BoxSummary:
-    record, tags = telemetry.boxes.get(box_id), (entry or _UNREGISTERED).tags
-    if record is None:
-        return BoxSummary(id=box_id, state=state, tags=tags)
-    report, age_s = record.report, now_s - record.received_s
-    rates = split_usage(record.rates)
-    offered_per_s, labelled = sum(rates.offered.tolist()), sum(report.model_labelled)
-    has_rates = state != "revoked" and telemetry.has_current_rates(record, now_s)
-    return BoxSummary(
-        id=box_id,
-        state=state,
-        tags=tags,
-        version=report.serving_version,
-        variant=report.serving_variant,
-        last_contact=(wall_time - timedelta(seconds=age_s)).isoformat(timespec="seconds"),
-        last_contact_age_s=round(age_s, 1),
-        offered_per_s=round(offered_per_s, 1) if has_rates else None,
-        refusal_rate=(
-            round(sum(rates.refused.tolist()) / offered_per_s, 4)
-            if has_rates and offered_per_s
-            else None
-        ),
-        error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
-        label_count=labelled,
-        cameras=summarize_cameras(record, task_names),
-        alarm_tasks=tuple(
-            name
-            for index, name in enumerate(task_names)
-            if index in report.demand.alarm_task_indices
-        ),
-        alarm_count=report.drift.alarm_count,
-        switch_count=report.drift.switch_count,
-        switch_reason=report.drift.switch_reason,
-        late_count=None if state == "hung" else report.late_count,  # a hung server counts nothing
-        upload_result=report.upload_result,
-        software_version=report.software_version,
+    tags: Sequence[dict[str, str]],
+) -> list[BoxSummary]:
+    """`states` and `tags` are those of the rows at `indices`."""
+    columns = (
+        states,
+        now_s - telemetry.records["received_s"][indices],
+        telemetry.find_current_rates(now_s)[indices],
+        *_sum_task_rates(telemetry.rates[indices]),
     )
+
+    def summarize_box(index: int, box_tags: dict[str, str], values: Sequence[float]) -> BoxSummary:
+        state_index, age_s, has_rates, offered_per_s, refused_per_s = values
+        box_id, state = telemetry.box_ids[index], BOX_STATES[int(state_index)]
+        if (report := telemetry.get_report(index)) is None:
+            return BoxSummary(id=box_id, state=state, tags=box_tags)
+        labelled, has_rates = sum(report.model_labelled), has_rates and state != "revoked"
+        alarm_indices = report.demand.alarm_task_indices
+        return BoxSummary(
+            id=box_id,
+            state=state,
+            tags=box_tags,
+            version=report.serving_version,
+            variant=report.serving_variant,
+            last_contact=(wall_time - timedelta(seconds=age_s)).isoformat(timespec="seconds"),
+            last_contact_age_s=round(age_s, 1),
+            offered_per_s=round(offered_per_s, 1) if has_rates else None,
+            refusal_rate=(
+                round(refused_per_s / offered_per_s, 4) if has_rates and offered_per_s else None
+            ),
+            error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
+            label_count=labelled,
+            cameras=summarize_cameras(report, task_names),
+            alarm_tasks=tuple(name for i, name in enumerate(task_names) if i in alarm_indices),
+            alarm_count=report.drift.alarm_count,
+            switch_count=report.drift.switch_count,
+            switch_reason=report.drift.switch_reason,
+            late_count=None if state == "hung" else report.late_count,  # a hung server counts none
+            upload_result=report.upload_result,
+            software_version=report.software_version,
+        )
+
+    return list(map(summarize_box, indices.tolist(), tags, np.column_stack(columns).tolist()))
+
+
+def _sum_task_rates(rates: Vector) -> tuple[Vector, Vector]:
+    """Return each box's offered and refused rows per second."""
+    offered, refused = (
+        sum(rates.T[start::TASK_COUNTER_COUNT], np.zeros(len(rates)))
+        for start in (BOX_COUNTER_COUNT, BOX_COUNTER_COUNT + 1)
+    )
+    return offered, refused

@@ -6,12 +6,14 @@ A starting replica merges its own file with its peers' tables. A backup has them
 import asyncio
 import contextlib
 import logging
+import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from mirabel.common.errors import InputError, OperationError
@@ -20,7 +22,8 @@ from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.coordinator.monitoring.telemetry import UNKNOWN_BOOT_ID, AgedReport
+from mirabel.coordinator.monitoring.report_batches import ReceivedReport, decode_report
+from mirabel.coordinator.monitoring.telemetry import UNKNOWN_BOOT_ID
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.storage.backup import BackupReader
 
@@ -31,8 +34,23 @@ SAVE_INTERVAL_S = 30.0
 _NEW_BOX_CHECK_INTERVAL_S = 2.0  # a new box is saved this soon
 _SILENCE_CHECK_INTERVAL_S = 0.25
 _SILENCE_FETCH_INTERVAL_S = 4.0
+_SAVED_BOXES_PER_S = 2000  # but a large table less often
+_RESTORED_BOXES_PER_ITERATION = 1000
+
+
+class AgedReport(Message, frozen=True, array_like=True):
+    report: msgspec.Raw  # a `Report`, which is decoded only if it is adopted
+    age_s: float
+    late_age_s: float = math.inf  # since a report last raised `late_count`
+    is_silent: bool = False  # on a replica that takes reports
+
+
+class _ReportHead(Message, frozen=True, array_like=True):
+    box_id: str
+
 
 AgedReports = list[AgedReport]
+_HEAD_DECODER = msgspec.msgpack.Decoder(_ReportHead)
 
 
 class _SavedReports(Message, frozen=True):
@@ -41,13 +59,57 @@ class _SavedReports(Message, frozen=True):
     reports: AgedReports
 
 
+def list_reports(monitor: FleetMonitor) -> AgedReports:
+    telemetry, now_s = monitor.telemetry, monitor.clock()
+    records, mask = telemetry.records, telemetry.has_reported
+    columns = (
+        now_s - records["received_s"],
+        now_s - records["last_late_s"],
+        ~telemetry.find_reporting(now_s) & monitor.takes_reports,
+    )
+    contents = map(msgspec.Raw, telemetry.contents[mask])
+    return list(map(AgedReport, contents, *(column[mask].tolist() for column in columns)))
+
+
 def encode_last_reports(monitor: FleetMonitor) -> bytes:
-    return msgspec.msgpack.encode(_SavedReports(2, time.time(), monitor.list_reports()))
+    return msgspec.msgpack.encode(_SavedReports(2, time.time(), list_reports(monitor)))
+
+
+async def restore_reports(
+    monitor: FleetMonitor, reports: Sequence[AgedReport], elapsed_s: float = 0.0
+) -> None:
+    """Adopt what `list_reports` returned `elapsed_s` ago, except where a report here is newer."""
+    listed_s = monitor.clock() - elapsed_s
+    if elapsed_s:
+        monitor.stopped_s = listed_s
+    for start in range(0, len(reports), _RESTORED_BOXES_PER_ITERATION):
+        part = reports[start : start + _RESTORED_BOXES_PER_ITERATION]
+        _merge_reports(monitor, part, listed_s, adopts_reports=True)
+        await asyncio.sleep(0)
+
+
+def _merge_reports(
+    monitor: FleetMonitor, reports: Sequence[AgedReport], listed_s: float, adopts_reports: bool
+) -> None:
+    telemetry = monitor.telemetry
+    indices = telemetry.add_boxes([_HEAD_DECODER.decode(item.report).box_id for item in reports])
+    records, times_s = telemetry.records, listed_s - np.array([item.age_s for item in reports])
+    is_newer = times_s > records["received_s"][indices]
+    is_newer &= adopts_reports | ~telemetry.has_reported[indices]
+    contents = [bytes(reports[position].report) for position in np.flatnonzero(is_newer).tolist()]
+    received = [ReceivedReport(decode_report(item), item) for item in contents]
+    telemetry.restore_reports(received, times_s[is_newer])
+    late_times_s = listed_s - np.array([item.late_age_s for item in reports])
+    if adopts_reports:
+        records["last_late_s"][indices] = np.maximum(records["last_late_s"][indices], late_times_s)
+    records["peer_received_s"][indices] = np.maximum(records["peer_received_s"][indices], times_s)
+    records["is_silent_on_peer"][indices] |= np.array([item.is_silent for item in reports], bool)
 
 
 def _clear_boot_id(aged: AgedReport) -> AgedReport:
-    demand = replace(aged.report.demand, boot_id=UNKNOWN_BOOT_ID)
-    return replace(aged, report=replace(aged.report, demand=demand))
+    report = decode_report(aged.report)
+    report = replace(report, demand=replace(report.demand, boot_id=UNKNOWN_BOOT_ID))
+    return replace(aged, report=msgspec.Raw(msgspec.msgpack.encode(report)))
 
 
 def _read_saved_reports(config: CoordinatorConfig, path: Path) -> _SavedReports:
@@ -67,20 +129,21 @@ async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) ->
     path = config.data_dir / "last-reports"
     try:
         saved = await asyncio.to_thread(_read_saved_reports, config, path)
+        await restore_reports(monitor, saved.reports, max(time.time() - saved.saved_at, 0.0))
     except FileNotFoundError:
         pass
-    except (OSError, InputError, OperationError, msgspec.DecodeError) as error:
+    except (OSError, InputError, OperationError, ValueError) as error:
         logger.warning("last_reports_unreadable", extra={"error": str(error)})
-    else:
-        monitor.restore_reports(saved.reports, elapsed_s=max(time.time() - saved.saved_at, 0.0))
     interval_s = min(SAVE_INTERVAL_S, monitor.fleet.round_period_s)
     loop = asyncio.get_running_loop()
     box_count, saved_s = 0, loop.time()
     while True:
-        await asyncio.sleep(min(interval_s, _NEW_BOX_CHECK_INTERVAL_S))
-        if len(monitor.telemetry.boxes) == box_count and loop.time() - saved_s < interval_s:
+        delay_s = max(_NEW_BOX_CHECK_INTERVAL_S, box_count / _SAVED_BOXES_PER_S)
+        await asyncio.sleep(min(interval_s, delay_s))
+        previous_count, box_count = box_count, int(monitor.telemetry.has_reported.sum())
+        if box_count == previous_count and loop.time() - saved_s < interval_s:
             continue
-        box_count, saved_s = len(monitor.telemetry.boxes), loop.time()
+        saved_s = loop.time()
         content = encode_last_reports(monitor)
         with contextlib.suppress(OSError):  # the replica's health reports a failing disk
             await asyncio.to_thread(write_atomically, path, content)
@@ -94,5 +157,6 @@ async def follow_peer_silences(
         await asyncio.sleep(_SILENCE_CHECK_INTERVAL_S)
         if monitor.telemetry.has_undecided_boxes(monitor.clock()):
             with contextlib.suppress(UnavailableError):
-                monitor.adopt_silences(await fetch_reports())
+                reports = await fetch_reports()
+                _merge_reports(monitor, reports, monitor.clock(), adopts_reports=False)
             await asyncio.sleep(_SILENCE_FETCH_INTERVAL_S)

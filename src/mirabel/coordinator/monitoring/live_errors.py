@@ -1,18 +1,31 @@
 """The error on returned labels, for each version and variant that boxes have served."""
 
+import itertools
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mirabel.coordinator.monitoring.error_trend import ErrorTrend
-from mirabel.coordinator.monitoring.telemetry import COUNTER_INCREMENT_MAX, Vector, resize_counts
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.wire.boxes import ModelPointer, Report
 from mirabel.wire.operator import LiveError
 
 VERSION_COUNT_MAX = 64
+COUNTER_INCREMENT_MAX = 10**12  # keeps every sum finite, whatever a faulty box reports
 _NO_COUNTS = np.zeros((2, TASK_COUNT_MAX))
+
+Vector = NDArray[np.float64]
+
+
+class LabelRow(NamedTuple):
+    version: int
+    variant: int
+    task_index: int
+    labelled: int
+    wrong: int
 
 
 class LiveErrors:
@@ -25,13 +38,18 @@ class LiveErrors:
         # By variant and its created version: each task's trend over the forgotten versions.
         self._trends: dict[tuple[int, int], list[ErrorTrend]] = {}
 
-    def observe_report(self, report: Report, previous: Report | None, version: int) -> None:
-        """Add what `report` counts beyond `previous`. `version` is the fleet's current one."""
-        for key, counts in compute_increments(report, previous).items():
-            # A box can hear of a commit before this replica does.
-            is_recent = max(version - VERSION_COUNT_MAX, 0) < key[0] <= version + 1
-            if is_recent and key[1] <= VARIANT_COUNT_MAX:
-                self._counts[key] = self._counts.get(key, _NO_COUNTS) + counts
+    def add_labels(self, rows: NDArray[np.int64], version: int) -> None:
+        """Add `rows`, each a `LabelRow`. `version` is the fleet's current one."""
+        versions, variants, task_indices = rows.T[:3]
+        # A box can hear of a commit before this replica does.
+        is_recent = (versions > max(version - VERSION_COUNT_MAX, 0)) & (versions <= version + 1)
+        rows = rows[is_recent & (variants <= VARIANT_COUNT_MAX) & (task_indices < TASK_COUNT_MAX)]
+        keys = rows[:, 0] * (VARIANT_COUNT_MAX + 1) + rows[:, 1]
+        for key in np.unique(keys).tolist():
+            task_indices, *counts = rows[keys == key].T[2:]
+            sums = [np.bincount(task_indices, column, TASK_COUNT_MAX) for column in counts]
+            model = divmod(key, VARIANT_COUNT_MAX + 1)
+            self._counts[model] = self._counts.get(model, _NO_COUNTS) + sums
 
     def observe_model(self, model: ModelPointer) -> None:
         """Forget the counts of old versions, but keep the baselines that they gave."""
@@ -107,7 +125,7 @@ class LiveErrors:
         return errors
 
 
-def compute_increments(report: Report, previous: Report | None) -> dict[tuple[int, int], Vector]:
+def compute_increments(report: Report, previous: Report | None) -> list[LabelRow]:
     """Return the labels that are new since `previous`, the last report of the same boot.
 
     The results for different boxes can be added. `mirabel.box.live_counts` is the sender.
@@ -120,21 +138,25 @@ def compute_increments(report: Report, previous: Report | None) -> dict[tuple[in
             key = (item.version, item.variant)
             if generations.get(key, item.generation) != item.generation:
                 previous_counts.pop(key, None)
-    return {
-        key: (counts - previous_counts.get(key, 0.0)).clip(0, COUNTER_INCREMENT_MAX)
-        for key, counts in _read_counts(report).items()
-    }
+    rows = []
+    for key, counts in _read_counts(report).items():
+        earlier = previous_counts.get(key, ((), ()))
+        if any(counts[0]) and counts != earlier:
+            for index, values in enumerate(itertools.zip_longest(*counts, *earlier, fillvalue=0)):
+                labelled = min(max(values[0] - values[2], 0), COUNTER_INCREMENT_MAX)
+                wrong = min(max(values[1] - values[3], 0), COUNTER_INCREMENT_MAX)
+                if labelled or wrong:
+                    rows.append(LabelRow(*key, index, labelled, wrong))
+    return rows
 
 
-def _read_counts(report: Report) -> dict[tuple[int, int], Vector]:
-    """Return the counts of each version and variant that has labels."""
-    models = {(e.version, e.variant): (e.labelled, e.wrong) for e in report.earlier_counts or ()}
-    serving_key = (report.serving_version, report.serving_variant)
-    models[serving_key] = (report.model_labelled, report.model_wrong)
-    return {
-        key: np.array([resize_counts(row, TASK_COUNT_MAX) for row in rows])
-        for key, rows in models.items()
-        if any(rows[0])
+def _read_counts(report: Report) -> dict[tuple[int, int], tuple[Sequence[int], Sequence[int]]]:
+    """Return the labels and the wrong answers of each version and variant."""
+    return {(e.version, e.variant): (e.labelled, e.wrong) for e in report.earlier_counts or ()} | {
+        (report.serving_version, report.serving_variant): (
+            report.model_labelled,
+            report.model_wrong,
+        )
     }
 
 

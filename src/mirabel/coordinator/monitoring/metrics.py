@@ -124,7 +124,7 @@ class FleetCollector(Collector):
 
     def _collect_boxes(self) -> Iterator[Metric]:
         monitor = self._monitor
-        reporting_count = len(monitor.telemetry.list_reporting_boxes(monitor.clock()))
+        reporting_count = int(monitor.find_reporting().sum())
         state_counts = count_states(monitor.classify_boxes())
         yield create_family(
             "fleet_boxes",

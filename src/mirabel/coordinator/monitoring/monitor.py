@@ -2,9 +2,12 @@
 
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from datetime import datetime
+
+import numpy as np
+from msgspec.structs import replace
 
 from mirabel.coordinator.fleet.explanation import (
     Absences,
@@ -14,19 +17,31 @@ from mirabel.coordinator.fleet.explanation import (
     is_ended_by_command,
 )
 from mirabel.coordinator.fleet.mismatches import format_ids
-from mirabel.coordinator.fleet.registry import BoxEntry
 from mirabel.coordinator.monitoring.box_states import (
     classify_boxes,
     find_learning_failures,
-    group_cameras,
+    list_camera_warnings,
 )
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
-from mirabel.coordinator.monitoring.telemetry import AgedReport, FleetTelemetry, Usage
+from mirabel.coordinator.monitoring.report_batches import (
+    ReceivedReport,
+    ReportBatch,
+    RowSettings,
+    decode_report,
+)
+from mirabel.coordinator.monitoring.telemetry import (
+    FleetTelemetry,
+    Indices,
+    Mask,
+    Usage,
+    count_values,
+)
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
+from mirabel.learning.policy.policies import get_policy
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import BoxState, LiveError, ReplicaStatus
+from mirabel.wire.operator import LiveError, ReplicaStatus
 
 SAMPLE_INTERVAL_S = 2.0
 SAMPLE_COUNT_MAX = 600
@@ -72,19 +87,19 @@ class FleetMonitor:
         self,
         replica_id: str,
         fleet: FleetSettings,
-        entries: Mapping[str, BoxEntry],
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
         self.replica_id = replica_id
         self.fleet = fleet
         self.clock = clock
-        self.entries = entries  # the registry's cache
         self.task_names = fleet.model.task_names
         self.known_task_names = self.task_names  # also of canaries and earlier versions
-        self.telemetry = FleetTelemetry(len(self.task_names), fleet.round_period_s, clock())
+        controller = get_policy(fleet.policy, fleet.policy_overrides).controller
+        settings = RowSettings(len(self.task_names), controller, fleet.deadline_ms / 1000)
+        self.telemetry = FleetTelemetry(settings, fleet.round_period_s, clock())
         self.live_errors = LiveErrors()
         self.last_ready_s: float | None = None
-        self._stopped_s: float | None = None  # when the previous process saved its reports
+        self.stopped_s: float | None = None  # when the previous process saved its reports
         self.replicas: dict[str, ReplicaStatus | None] = {}
         self.samples: deque[FleetSample] = deque(maxlen=SAMPLE_COUNT_MAX)
         self.rounds: deque[RoundSummary] = deque(maxlen=ROUND_COUNT_MAX)
@@ -96,44 +111,34 @@ class FleetMonitor:
         self._rejections: deque[dict[str, str]] = deque(maxlen=2)
         self._learning_failures: dict[str, str] = {}  # the cause by box, as of the last sample
         self.unrecovered_box_ids: list[str] = []  # those whose drift alarm outlasts the recovery
-        self.inactive_box_ids: set[str] = set()  # silent or revoked, as of the last sample
 
-    def observe_report(self, report: Report) -> None:
-        """Record a report that this replica received from a box or from another replica."""
-        previous = self.telemetry.get_boot_record(report)
-        self.inactive_box_ids.discard(report.box_id)
-        if self.telemetry.observe_report(report, self.clock()):
-            previous_report = previous.report if previous else None
-            self.live_errors.observe_report(report, previous_report, self.get_version())
+    def observe_batch(self, batch: ReportBatch) -> tuple[list[Report], list[Report]]:
+        """Record reports. Return those whose rows did not apply, and those for the roster.
 
-    def list_reports(self) -> list[AgedReport]:
-        now_s = self.clock()
-        takes_reports = self.last_ready_s is not None and now_s - self.last_ready_s <= _OUTAGE_MIN_S
-        return [
-            AgedReport(
-                item.report,
-                now_s - item.received_s,
-                now_s - item.last_late_s,
-                is_silent=takes_reports and not self.telemetry.is_reporting(item, now_s),
-            )
-            for item in self.telemetry.boxes.values()
-        ]
+        The former are few: a box has booted or moved, or a batch was lost.
+        """
+        telemetry, now_s, roster_reports = self.telemetry, self.clock(), list[Report]()
+        is_continued, parts, reports = telemetry.find_continuations(batch), [batch], []
+        if not is_continued.all():
+            reports = [
+                ReceivedReport(decode_report(item), item) for item in batch.contents[~is_continued]
+            ]
+            parts = [batch.select_rows(is_continued), telemetry.measure_reports(reports, now_s)]
+        for part in parts:
+            if len(part.rows):
+                roster_reports += map(
+                    decode_report, part.contents[telemetry.add_batch(part, now_s)]
+                )
+                self.live_errors.add_labels(part.labels[:, 1:], self.get_version())
+        return [item.report for item in reports], roster_reports
 
-    def restore_reports(self, reports: Sequence[AgedReport], elapsed_s: float = 0.0) -> None:
-        """Adopt what `list_reports` returned `elapsed_s` ago."""
-        listed_s = self.clock() - elapsed_s
-        if elapsed_s:
-            self._stopped_s = listed_s
-        for report in reports:
-            self.telemetry.restore_report(report, listed_s)
-        self.adopt_silences(reports, elapsed_s)
+    @property
+    def takes_reports(self) -> bool:
+        return self.last_ready_s is not None and self.clock() - self.last_ready_s <= _OUTAGE_MIN_S
 
-    def adopt_silences(self, reports: Iterable[AgedReport], elapsed_s: float = 0.0) -> None:
-        listed_s = self.clock() - elapsed_s
-        for aged in reports:
-            if record := self.telemetry.boxes.get(aged.report.box_id):
-                record.is_silent_on_peer |= aged.is_silent
-                record.peer_received_s = max(record.peer_received_s, listed_s - aged.age_s)
+    def set_task_count(self, task_count: int) -> None:
+        if task_count != self.telemetry.settings.task_count:
+            self.telemetry.set_settings(replace(self.telemetry.settings, task_count=task_count))
 
     def observe_manifest(self, manifest: Manifest) -> None:
         """Record a decided round. Pass rounds in ascending order; a repeat is ignored."""
@@ -194,27 +199,23 @@ class FleetMonitor:
             # The weights name the current version's tasks, to which a publish may have added.
             if own_status.task_weights and tuple(own_status.task_weights) != self.task_names:
                 self.task_names = tuple(own_status.task_weights)
-                self.telemetry.set_task_count(len(self.task_names))
+                self.set_task_count(len(self.task_names))
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
-            self.telemetry.forget_old_boxes(now_s)
+            telemetry = self.telemetry
+            telemetry.expire_boxes(now_s)
             self.samples.append(self.sample_fleet(now_s))
-            records = self.telemetry.list_reporting_boxes(now_s)
-            reporting_ids = {item.report.box_id for item in records}
-            revoked_ids = {box_id for box_id, entry in self.entries.items() if entry.revoked}
-            self.inactive_box_ids = (self.telemetry.boxes.keys() - reporting_ids) | revoked_ids
-            self._learning_failures = find_learning_failures(records, self._rejections)
+            is_reporting = telemetry.find_reporting(now_s)
+            failures = find_learning_failures(telemetry, is_reporting, self._rejections)
+            self._learning_failures = failures
             recovery_s = RECOVERY_ROUND_COUNT * self.fleet.round_period_s
-            self.unrecovered_box_ids = [
-                item.report.box_id
-                for item in records
-                if item.report.drift.alarm_duration_s > recovery_s
-            ]
+            is_unrecovered = is_reporting & (telemetry.statuses["alarm_duration_s"] > recovery_s)
+            self.unrecovered_box_ids = telemetry.box_ids[is_unrecovered].tolist()
 
     def _record_readiness(self, now_s: float) -> None:
-        for start_s in (self.last_ready_s, self._stopped_s):
+        for start_s in (self.last_ready_s, self.stopped_s):
             if start_s is not None and now_s - start_s > _OUTAGE_MIN_S:
                 self.telemetry.record_outage(start_s, now_s)
-        self.last_ready_s, self._stopped_s = now_s, None
+        self.last_ready_s, self.stopped_s = now_s, None
 
     def observe_upload(self, result: str, byte_count: int) -> None:
         """Count one upload request. `result` is "stored" or the code of its `ErrorReply`."""
@@ -239,14 +240,16 @@ class FleetMonitor:
         """Return the time that the figures describe. A box is not silent if nobody listens."""
         return self.clock() if self.is_live or self.last_ready_s is None else self.last_ready_s
 
-    def classify_boxes(self) -> dict[str, BoxState]:
+    def find_reporting(self) -> Mask:
+        return self.telemetry.find_reporting(self.get_figures_time_s())
+
+    def classify_boxes(self) -> Indices:
+        """Return the index in `BOX_STATES` of each row of `telemetry`."""
         now_s = self.get_figures_time_s()
-        return classify_boxes(
-            self.telemetry, self.entries, self._learning_failures, self.get_version(), now_s
-        )
+        return classify_boxes(self.telemetry, self._learning_failures, self.get_version(), now_s)
 
     def list_warnings(self) -> tuple[str, ...]:
-        causes: dict[str, Sequence[str]] = {
+        causes: dict[str, Collection[str]] = {
             f"boxes added nothing to their last two rounds ({cause})": box_ids
             for cause, box_ids in group_by_reason(self._learning_failures).items()
         }
@@ -254,15 +257,9 @@ class FleetMonitor:
         causes[
             "boxes refuse labels whose id is not a UUID. Send the answer's label_token, or set "
             "server.unique_request_ids if no id ever repeats"
-        ] = sorted(
-            box_id
-            for box_id, record in self.telemetry.boxes.items()
-            if record.report.refuses_label_ids
-        )
-        records = self.telemetry.list_reporting_boxes(self.get_figures_time_s())
-        for state, camera_ids in group_cameras(records, self.task_names).items():
-            causes[f"cameras are {state}"] = camera_ids
+        ] = self.telemetry.box_ids[self.telemetry.statuses["refuses_label_ids"]].tolist()
         warnings = [f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids]
+        warnings += list_camera_warnings(self.telemetry, self.find_reporting(), self.task_names)
         reasons = [item.reason for item in self.rounds][-_SMALL_ROUND_COUNT:]
         if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:
             warnings.append(
@@ -294,7 +291,6 @@ class FleetMonitor:
         last, now_s = self.last_manifest, self.clock()
         absent = find_absences(
             self.telemetry,
-            self.entries,
             round_number,
             base_version,
             uploader_ids,
@@ -314,20 +310,21 @@ class FleetMonitor:
 
     def count_boxes_by_version(self) -> dict[int, int]:
         """Count the reporting boxes by the version that they serve."""
-        return self.telemetry.count_boxes_by_version(self.get_figures_time_s())
+        return count_values(self.telemetry.statuses["version"][self.find_reporting()])
 
     def count_boxes_by_variant(self) -> Counter[int]:
         """Count the reporting boxes by the variant that they serve."""
-        records = self.telemetry.list_reporting_boxes(self.get_figures_time_s())
-        return Counter(min(item.report.serving_variant, VARIANT_COUNT_MAX) for item in records)
+        variants = self.telemetry.statuses["variant"][self.find_reporting()]
+        return Counter(count_values(np.minimum(variants, VARIANT_COUNT_MAX)))
 
     def get_last_report(self, box_id: str) -> tuple[Report, float] | None:
         """Return a box's newest report and its age in seconds."""
-        record = self.telemetry.boxes.get(box_id)
-        return None if record is None else (record.report, self.clock() - record.received_s)
+        index = self.telemetry.indices.get(box_id)
+        if index is None or (report := self.telemetry.get_report(index)) is None:
+            return None
+        return report, self.clock() - float(self.telemetry.records["received_s"][index])
 
     def sample_fleet(self, now_s: float) -> FleetSample:
-        records = self.telemetry.list_measured_boxes(now_s) if self.is_live else None
-        rates = None if records is None else self.telemetry.sum_rates(records)
+        box_count, rates = (self.is_live and self.telemetry.measure_rates(now_s)) or (0, None)
         late_total = self.telemetry.get_totals().late
-        return FleetSample(now_s, len(records or ()), rates, late_total, self.get_task_weights())
+        return FleetSample(now_s, box_count, rates, late_total, self.get_task_weights())

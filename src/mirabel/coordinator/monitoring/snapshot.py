@@ -10,7 +10,8 @@ from mirabel.coordinator.monitoring.assets import encode_series
 from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S, count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
-from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
+from mirabel.coordinator.monitoring.report_batches import NO_RESULT, Vector
+from mirabel.coordinator.monitoring.telemetry import Usage, count_values, resize_counts
 from mirabel.coordinator.replication.witness import remove_witness_id
 from mirabel.wire.operator import ReplicaStatus
 
@@ -19,12 +20,12 @@ UPLOAD_RESULT_COUNT_MAX = 6
 
 def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
     now_s, status = monitor.clock(), monitor.get_status()
-    records = monitor.telemetry.list_reporting_boxes(monitor.get_figures_time_s())
+    results = monitor.telemetry.statuses["result"][monitor.find_reporting()]
     current = monitor.sample_fleet(now_s)
     counts_by_version = monitor.count_boxes_by_version()
     version = monitor.get_version() or max(counts_by_version, default=0)
-    upload_results = Counter(record.report.upload_result for record in records)
-    del upload_results[None]
+    counts = count_values(results[results != NO_RESULT]).items()
+    upload_results = Counter({monitor.telemetry.get_result_name(key): item for key, item in counts})
     last_ready_s = monitor.last_ready_s
     return {
         "fleet_id": monitor.fleet.fleet_id,
@@ -38,7 +39,7 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         and remove_witness_id(status.blocked_reason or status.waiting_reason),
         "warning_count": len(status.warnings) if status else 0,
         "replicas": [_describe_replica(*item) for item in sorted(monitor.replicas.items())],
-        "reporting_count": len(records),
+        "reporting_count": len(results),
         "box_states": count_states(monitor.classify_boxes()),
         "version_lag": count_boxes_by_lag(counts_by_version, version),
         "upload_results": upload_results.most_common(UPLOAD_RESULT_COUNT_MAX),
@@ -69,11 +70,11 @@ def _describe_rates(rates: Usage | None) -> dict[str, Any]:
 def _count_recently_late(monitor: FleetMonitor, current: FleetSample) -> dict[str, float | None]:
     """The requests are unknown if some were reported before this replica started."""
     start_s, samples = current.time_s - LATE_DURATION_S, [*monitor.samples, current]
-    records = monitor.telemetry.boxes.values()
-    times_s = [item.last_late_s for item in records if item.last_late_s > start_s]
+    times_s = monitor.telemetry.records["last_late_s"]
+    times_s = times_s[times_s > start_s]
     first = next((item for item in reversed(samples) if item.time_s <= start_s), samples[0])
-    request_count = current.late_total - first.late_total if times_s else 0
-    is_known = all(time_s >= first.time_s for time_s in times_s)
+    request_count = current.late_total - first.late_total if len(times_s) else 0
+    is_known = (times_s >= first.time_s).all()
     return {"request_count": request_count if is_known else None, "box_count": len(times_s)}
 
 

@@ -1,14 +1,34 @@
-"""Per-box rates and fleet totals, derived from cumulative reports."""
+"""The fleet's totals, and a table with each box's last report and rates. Arrays hold all of it."""
 
+import contextlib
+import itertools
 import math
-from collections import Counter
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.common.structs import Message
+from mirabel.coordinator.monitoring.report_batches import (
+    BOX_COUNTER_COUNT,
+    NO_BASELINE,
+    NO_GROUP,
+    NO_RESULT,
+    REPEAT_DURATION_MAX_S,
+    STATUS,
+    TASK_COUNTER_COUNT,
+    ReceivedReport,
+    ReportBatch,
+    RowSettings,
+    Table,
+    Vector,
+    compute_checksum,
+    create_batch,
+    decode_report,
+    is_older,
+    measure_report,
+)
+from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, HELD_FIELD_COUNT
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Report
 
@@ -16,15 +36,30 @@ from mirabel.wire.boxes import Report
 SILENCE_INTERVAL_COUNT = 2.5
 SILENCE_MIN_S = 5.0
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
-EARLIER_BOOT_COUNT_MAX = 3  # for each box, whose last records are kept
-COUNTER_INCREMENT_MAX = 1e12  # keeps every sum finite, whatever a faulty box reports
+EARLIER_BOOT_COUNT_MAX = 3  # for each box, whose last reports are kept
+RESULT_COUNT_MAX = 4096  # of distinct upload results, which boxes choose
 UNKNOWN_BOOT_ID = 2**63 - 1  # marks a report whose counters are no baseline for the next one
 
-# A vector of counters has three for the box, then four for each task.
-_BOX_COUNTER_COUNT = 3
-_TASK_COUNTER_COUNT = 4
+Mask = NDArray[np.bool_]
+Indices = NDArray[np.intp]
 
-Vector = NDArray[np.float64]
+_RECORD = np.dtype(
+    [
+        ("status", STATUS),
+        ("checksum", "u4"),  # `NO_BASELINE` until the box reports
+        ("previous_result", "u4"),  # of the round before `upload_round`
+        ("received_s", "f8"),
+        ("peer_received_s", "f8"),  # of the newest report that a peer is known to have
+        ("last_late_s", "f8"),  # when a report last raised `late_count`
+        ("polled_usage", "f8", BOX_COUNTER_COUNT),  # since the last report with new demand counters
+        ("is_restored", "?"),  # from a file or a peer, so its rates are unknown
+        ("is_silent_on_peer", "?"),  # so this replica's outage does not explain its silence
+        ("is_registered", "?"),
+        ("is_revoked", "?"),
+        ("is_active", "?"),  # this and the next: what `take_activity` has last said of it
+        ("is_inactive", "?"),
+    ]
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,161 +75,228 @@ class Usage:
     wrong: Vector
 
 
-@dataclass(slots=True)
-class BoxRecord:
-    report: Report
-    received_s: float
-    counters: Vector
-    rates: Vector  # per second of the box's uptime, between its last two reports
-    last_late_s: float = -math.inf  # when a report last raised `late_count`
-    upload_results: dict[int, str] = field(default_factory=dict)  # of the last two rounds
-    is_restored: bool = False  # from a file or a peer, so `rates` is unknown
-    is_silent_on_peer: bool = False  # so this replica's outage does not explain its silence
-    peer_received_s: float = -math.inf  # of the newest report that a peer is known to have
-
-
-class AgedReport(Message, frozen=True, array_like=True):
-    report: Report
-    age_s: float
-    late_age_s: float = math.inf  # of `BoxRecord.last_late_s`
-    is_silent: bool = False  # on a replica that takes reports
-
-
-def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
-    """Return `counts` cut or padded with zeros. A box may serve more or fewer tasks."""
-    resized = np.zeros(length)
-    resized[: len(counts)] = counts[:length]
-    return resized
-
-
 class FleetTelemetry:
     """Accepts reports that are late, repeated, reordered or lost."""
 
-    def __init__(self, task_count: int, round_period_s: float, started_s: float = math.inf) -> None:
+    def __init__(
+        self, settings: RowSettings, round_period_s: float, started_s: float = math.inf
+    ) -> None:
+        self.settings = settings
         self._started_s = started_s
-        self.boxes: dict[str, BoxRecord] = {}
+        self.indices: dict[str, int] = {}  # of every box that has reported or is in the registry
+        self._records = np.zeros(0, _RECORD)  # this and the next four have spare capacity
+        self._box_ids, self._contents = np.zeros(0, object), np.zeros(0, object)
+        self._rates = np.zeros((0, settings.usage_width))  # between a box's last two reports
+        self._held_demand = np.zeros((0, HELD_FIELD_COUNT * settings.task_count))
+        self._totals = np.zeros(settings.usage_width)
+        self._demand = np.zeros((DEMAND_FIELD_COUNT, settings.task_count))
         # By box id and boot id. Boot ids have no order, and a report can arrive after a reboot.
-        self._earlier_boots: dict[str, dict[int, BoxRecord]] = {}
+        self._earlier_boots: dict[str, dict[int, ReceivedReport]] = {}
+        self._result_names: dict[int, str] = {}
+        self._new_box_ids: list[str] = []
+        self._alarms: list[tuple[str, bool]] = []
         interval_s = get_report_interval_s(round_period_s)
         self._silence_s = max(SILENCE_INTERVAL_COUNT * interval_s, SILENCE_MIN_S)
         self._overdue_s = min(interval_s + SILENCE_MIN_S, self._silence_s)
         self._outage_start_s = self._outage_end_s = -math.inf
-        self.task_count = 0
-        self._totals = np.zeros(0)
-        self.set_task_count(task_count)
 
-    def set_task_count(self, task_count: int) -> None:
-        self.task_count = task_count
-        length = _BOX_COUNTER_COUNT + _TASK_COUNTER_COUNT * task_count
-        self._totals = resize_counts(self._totals, length)
-        for record in self.boxes.values():
-            record.counters = self._read_counters(record.report)
-            record.rates = resize_counts(record.rates, length)
+    @property
+    def records(self) -> Table:
+        return self._records[: len(self.indices)]
 
-    def get_boot_record(self, report: Report) -> BoxRecord | None:
-        """Return the last record of the boot that sent `report`."""
-        record, boot_id = self.boxes.get(report.box_id), report.demand.boot_id
-        if record is not None and record.report.demand.boot_id == boot_id:
-            return record
-        return self._earlier_boots.get(report.box_id, {}).get(boot_id)
+    @property
+    def statuses(self) -> Table:
+        return self.records["status"]
 
-    def _store_record(self, record: BoxRecord) -> None:
-        box_id, boot_id = record.report.box_id, record.report.demand.boot_id
-        previous = self.boxes.get(box_id, record)
-        if previous.report.demand.boot_id != boot_id:
-            boots = self._earlier_boots.setdefault(box_id, {})
-            boots.pop(boot_id, None)
-            boots[previous.report.demand.boot_id] = previous
-            if len(boots) > EARLIER_BOOT_COUNT_MAX:
-                del boots[next(iter(boots))]
-        self.boxes[box_id] = record
+    @property
+    def box_ids(self) -> NDArray[np.object_]:
+        return self._box_ids[: len(self.indices)]
 
-    def observe_report(self, report: Report, now_s: float) -> bool:
-        """Return whether `report` is the newest of its boot."""
-        demand = report.demand
-        counters = self._read_counters(report)
-        record = BoxRecord(report, now_s, counters, np.zeros_like(counters))
-        previous = self.boxes.get(report.box_id)
-        if previous is not None:
-            record.last_late_s = previous.last_late_s
-            record.upload_results = {
-                number: result
-                for number, result in previous.upload_results.items()
-                if report.upload_round - 1 <= number <= report.upload_round
-            }
-        if boot_record := self.get_boot_record(report):
-            previous = boot_record
-            elapsed_s = demand.uptime_s - previous.report.demand.uptime_s
-            if _get_order(report) < _get_order(previous.report):
-                return False
-            if elapsed_s < 1e-3:
-                # A poll repeats the demand counters beside a newer version or upload result.
-                record.counters, record.rates = previous.counters, previous.rates
-                record.is_restored = previous.is_restored
-            else:
-                increments = (counters - previous.counters).clip(0, COUNTER_INCREMENT_MAX)
-                self._totals += increments
-                record.rates = increments / elapsed_s
-            if report.late_count > previous.report.late_count:
-                record.last_late_s = now_s
-        elif now_s - demand.uptime_s >= self._started_s or (
-            previous and previous.report.demand.boot_id != UNKNOWN_BOOT_ID
-        ):
-            # The box booted after this replica started, or after its last report.
-            increments = counters.clip(0, COUNTER_INCREMENT_MAX)
-            self._totals += increments
-            record.rates = increments / max(demand.uptime_s, 1.0)
-            if report.late_count:
-                record.last_late_s = now_s
-        if report.upload_result is not None:
-            record.upload_results[report.upload_round] = report.upload_result
-        self._store_record(record)
-        return True
+    @property
+    def contents(self) -> NDArray[np.object_]:
+        return self._contents[: len(self.indices)]
 
-    def restore_report(self, aged: AgedReport, now_s: float) -> None:
-        """Adopt a report that was received before this replica started, unless one is newer."""
-        report, counters = aged.report, self._read_counters(aged.report)
-        restored = BoxRecord(
-            report, now_s - aged.age_s, counters, np.zeros_like(counters), is_restored=True
-        )
-        known = self.boxes.get(report.box_id, restored)
-        record = max(known, restored, key=lambda item: item.received_s)
-        self._store_record(record)
-        record.last_late_s = max(known.last_late_s, now_s - aged.late_age_s)
+    @property
+    def rates(self) -> Vector:
+        return self._rates[: len(self.indices)]
 
-    def forget_old_boxes(self, now_s: float) -> None:
-        self.boxes = {
-            box_id: record
-            for box_id, record in self.boxes.items()
-            if now_s - record.received_s < RETENTION_S
-        }
-        for box_id in self._earlier_boots.keys() - self.boxes.keys():
-            del self._earlier_boots[box_id]
+    @property
+    def has_reported(self) -> Mask:
+        mask: Mask = self.records["checksum"] != NO_BASELINE
+        return mask
 
-    def list_reporting_boxes(self, now_s: float) -> list[BoxRecord]:
-        return [record for record in self.boxes.values() if self.is_reporting(record, now_s)]
+    def set_settings(self, settings: RowSettings) -> None:
+        """A publish or a rollback has changed the tasks."""
+        self.settings, task_count = settings, settings.task_count
+        self._totals = resize_counts(self._totals, settings.usage_width)
+        rates, self._rates = self._rates, np.zeros((len(self._rates), settings.usage_width))
+        width = min(rates.shape[1], settings.usage_width)
+        self._rates[:, :width] = rates[:, :width]
+        self._held_demand = np.zeros((len(rates), HELD_FIELD_COUNT * task_count))
+        self._demand = np.zeros((DEMAND_FIELD_COUNT, task_count))
 
-    def is_reporting(self, record: BoxRecord, now_s: float) -> bool:
-        if now_s - record.received_s <= self._silence_s:
-            return True
-        return (
-            self._follows_outage(now_s)
-            and not record.is_silent_on_peer
-            and self._outage_start_s - record.received_s <= self._silence_s
-        )
+    def find_indices(self, box_ids: Collection[str]) -> Indices:
+        """Return -1 for an unknown box."""
+        found = map(self.indices.get, box_ids, itertools.repeat(-1))
+        return np.fromiter(found, np.intp, len(box_ids))
 
-    def has_recent_report(self, record: BoxRecord, now_s: float) -> bool:
-        """Return whether this replica or a peer has heard from the box, whatever outage it had."""
-        return now_s - max(record.received_s, record.peer_received_s) <= self._silence_s
+    def select_boxes(self, box_ids: Collection[str]) -> Mask:
+        mask, indices = np.zeros(len(self.indices), bool), self.find_indices(box_ids)
+        mask[indices[indices >= 0]] = True
+        return mask
 
-    def has_current_rates(self, record: BoxRecord, now_s: float) -> bool:
-        return not record.is_restored and now_s - record.received_s <= self._overdue_s
+    def add_boxes(self, box_ids: Sequence[str] | NDArray[np.object_]) -> Indices:
+        """Return the index of each box, after adding those that are unknown."""
+        indices = self.find_indices(box_ids)
+        for position in np.flatnonzero(indices < 0).tolist():
+            box_id = box_ids[position]
+            if (index := self.indices.get(box_id)) is None:
+                index = self.indices[box_id] = len(self.indices)
+                if index == len(self._records):
+                    self._rebuild_columns(np.arange(index), 2 * index + 16)
+                self._box_ids[index] = box_id
+                self._new_box_ids.append(box_id)
+            indices[position] = index
+        return indices
+
+    def register_box(self, box_id: str, is_revoked: bool) -> None:
+        (index,) = self.add_boxes([box_id])
+        self._records["is_registered"][index] = True
+        self._records["is_revoked"][index] = is_revoked
+
+    def get_report(self, index: int) -> Report | None:
+        """Only a faulty gateway sends a report that cannot be decoded."""
+        with contextlib.suppress(ValueError):
+            return decode_report(self._contents[index])
+        return None
+
+    def get_result_name(self, checksum: int) -> str:
+        return self._result_names.get(checksum, "unknown")
+
+    def find_results(self, round_number: int) -> NDArray[np.uint32]:
+        """Return each box's upload result for the round, or `NO_RESULT`."""
+        records, rounds = self.records, self.statuses["upload_round"]
+        previous = np.where(rounds == round_number + 1, records["previous_result"], NO_RESULT)
+        return np.where(rounds == round_number, self.statuses["result"], previous)
+
+    def find_continuations(self, batch: ReportBatch) -> Mask:
+        """Return the rows whose baseline is their box's last report here."""
+        indices, baselines = self.add_boxes(batch.box_ids), batch.rows["baseline"]
+        is_equal: Mask = baselines == self._records["checksum"][indices]
+        has_same_tasks = batch.counts.shape[1] == self.settings.counts_width
+        is_equal &= (baselines != NO_BASELINE) & has_same_tasks
+        return is_equal
+
+    def measure_reports(self, reports: Iterable[ReceivedReport], now_s: float) -> ReportBatch:
+        """Compute rows against this table, for `add_batch`. Omit a report that is out of date."""
+        rows = []
+        for received in reports:
+            report = received.report
+            (index,) = self.add_boxes([report.box_id])
+            last = self.get_report(index) if self._contents[index] else None
+            baseline = ReceivedReport(last, self._contents[index]) if last else None
+            if baseline and baseline.report.demand.boot_id != report.demand.boot_id:
+                baseline = self._switch_boot(baseline, report)
+            if baseline is None or not is_older(report, baseline.report):
+                # The box booted after this replica started, or after its last report.
+                is_new_boot = now_s - report.demand.uptime_s >= self._started_s or (
+                    last is not None and last.demand.boot_id != UNKNOWN_BOOT_ID
+                )
+                rows.append(measure_report(received, baseline, self.settings, is_new_boot))
+        return create_batch(rows, self.settings)
+
+    def add_batch(self, batch: ReportBatch, now_s: float) -> Mask:
+        """Return the rows whose box is on the roster, or has just left it."""
+        indices, rows, width = self.add_boxes(batch.box_ids), batch.rows, self.settings.usage_width
+        records, statuses = self._records[indices], rows["status"]
+        usage, has_demand = batch.counts[:, :width].copy(), rows["has_demand"]
+        self._totals += usage.sum(axis=0)
+        records["last_late_s"][usage[:, BOX_COUNTER_COUNT - 1] > 0] = now_s
+        usage[:, :BOX_COUNTER_COUNT] += records["polled_usage"]
+        is_new = rows["elapsed_s"] >= REPEAT_DURATION_MAX_S
+        records["polled_usage"] = usage[:, :BOX_COUNTER_COUNT] * ~is_new[:, None]
+        records["is_restored"] &= ~is_new
+        self._rates[indices[is_new]] = usage[is_new] / rows["elapsed_s"][is_new, None]
+        self._add_demand(indices[has_demand], batch.counts[has_demand, width:])
+        previous = records["status"]
+        has_news = ~records["is_active"] | (statuses["has_alarm"] != previous["has_alarm"])
+        alarms = statuses["has_alarm"][has_news].tolist()
+        self._alarms += zip(batch.box_ids[has_news].tolist(), alarms, strict=True)
+        concerns_roster: Mask = statuses["is_on_roster"] | previous["is_on_roster"]
+        records["is_active"], records["is_inactive"] = True, False
+        records["is_silent_on_peer"] = False
+        self._store_rows(indices, records, batch, now_s)
+        return concerns_roster
+
+    def restore_reports(self, reports: Sequence[ReceivedReport], times_s: Vector) -> None:
+        """Adopt reports that were received at `times_s`, before this replica started."""
+        rows = [measure_report(item, None, self.settings) for item in reports]
+        batch = create_batch(rows, self.settings)
+        indices = self.add_boxes(batch.box_ids)
+        records = self._records[indices]
+        records["is_restored"], self._rates[indices] = True, 0
+        self._store_rows(indices, records, batch, times_s)
+
+    def take_activity(self, now_s: float) -> tuple[list[str], set[str]]:
+        """Return the boxes that have become known, and those that went silent or were revoked."""
+        records, new_box_ids, self._new_box_ids = self.records, self._new_box_ids, []
+        is_inactive = records["is_revoked"] | (self.has_reported & ~self.find_reporting(now_s))
+        is_changed = is_inactive & ~records["is_inactive"]
+        records["is_active"][is_changed], records["is_inactive"][is_changed] = False, True
+        indices = self.find_indices(new_box_ids)
+        is_known = (indices >= 0) & ~records["is_revoked"][indices] if len(records) else ()
+        return list(itertools.compress(new_box_ids, is_known)), set(self.box_ids[is_changed])
+
+    def take_alarms(self) -> list[tuple[str, bool]]:
+        """Return whether it has an alarm, for each box that has changed that or has returned."""
+        alarms, self._alarms = self._alarms, []
+        return alarms
+
+    def take_demand(self) -> Vector:
+        """Return the sum of `measure_demand`: the held fields, and the others' new counts."""
+        demand = self._demand.copy()
+        self._demand[HELD_FIELD_COUNT:] = 0
+        return demand
+
+    def expire_boxes(self, now_s: float) -> None:
+        ages_s, held = now_s - self.records["received_s"], self._held_demand[: len(self.indices)]
+        held[ages_s >= self.settings.controller.expiry_s] = 0
+        self._demand[:HELD_FIELD_COUNT] = held.sum(axis=0).reshape(HELD_FIELD_COUNT, -1)
+        if (is_old := self.has_reported & (ages_s >= RETENTION_S)).any():
+            registered = self.records[is_old][["is_registered", "is_revoked"]].tolist()
+            old_ids, indices = self.box_ids[is_old], np.flatnonzero(~is_old)
+            self._rebuild_columns(indices, len(self._records))
+            self.indices = {key: index for index, key in enumerate(self._box_ids[: len(indices)])}
+            for box_id, (is_registered, is_revoked) in zip(old_ids, registered, strict=True):
+                self._earlier_boots.pop(box_id, None)
+                if is_registered:
+                    self.register_box(box_id, is_revoked)
+
+    def find_reporting(self, now_s: float) -> Mask:
+        received_s = self.records["received_s"]
+        mask: Mask = now_s - received_s <= self._silence_s
+        if self._follows_outage(now_s):
+            was_reporting = self._outage_start_s - received_s <= self._silence_s
+            mask |= was_reporting & ~self.records["is_silent_on_peer"]
+        return mask
+
+    def find_recently_heard(self, now_s: float) -> Mask:
+        """Return the boxes that this replica or a peer has heard from, whatever outage it had."""
+        heard_s = np.maximum(self.records["received_s"], self.records["peer_received_s"])
+        mask: Mask = now_s - heard_s <= self._silence_s
+        return mask
+
+    def find_current_rates(self, now_s: float) -> Mask:
+        is_recent = now_s - self.records["received_s"] <= self._overdue_s
+        mask: Mask = is_recent & ~self.records["is_restored"]
+        return mask
 
     def has_undecided_boxes(self, now_s: float) -> bool:
         """Return whether only this replica's outage keeps a box from being silent."""
-        return self._follows_outage(now_s) and any(
-            now_s - item.received_s > self._silence_s for item in self.list_reporting_boxes(now_s)
-        )
+        if not self._follows_outage(now_s):
+            return False
+        is_overdue = now_s - self.records["received_s"] > self._silence_s
+        return bool((is_overdue & self.find_reporting(now_s)).any())
 
     def record_outage(self, start_s: float, end_s: float) -> None:
         """This replica took no reports from `start_s` to `end_s`. Silence counts from `end_s`."""
@@ -202,45 +304,83 @@ class FleetTelemetry:
             start_s = min(start_s, self._outage_start_s)
         self._outage_start_s, self._outage_end_s = start_s, end_s
 
-    def _follows_outage(self, now_s: float) -> bool:
-        return now_s - self._outage_end_s <= self._silence_s
-
-    def list_measured_boxes(self, now_s: float) -> list[BoxRecord] | None:
-        """Return the boxes whose rates are current, or `None` if the fleet's rates are unknown."""
-        records = self.list_reporting_boxes(now_s)
-        measured = [item for item in records if now_s - item.received_s <= self._overdue_s]
-        is_incomplete = len(measured) < len(records) and self._follows_outage(now_s)
-        return None if is_incomplete or any(item.is_restored for item in measured) else measured
-
-    def count_boxes_by_version(self, now_s: float) -> dict[int, int]:
-        records = self.list_reporting_boxes(now_s)
-        return dict(sorted(Counter(record.report.serving_version for record in records).items()))
+    def measure_rates(self, now_s: float) -> tuple[int, Usage] | None:
+        """Return how many boxes have current rates, and their sum, or `None` if that is unknown."""
+        is_measured = now_s - self.records["received_s"] <= self._overdue_s
+        if (is_measured & self.records["is_restored"]).any() or (
+            self._follows_outage(now_s) and (self.find_reporting(now_s) & ~is_measured).any()
+        ):
+            return None
+        rates = self.rates.sum(axis=0, where=is_measured[:, None])
+        return int(is_measured.sum()), split_usage(rates)
 
     def get_totals(self) -> Usage:
         """Return what the fleet has done since this replica started, as far as it can tell."""
         return split_usage(self._totals)
 
-    def sum_rates(self, records: Iterable[BoxRecord]) -> Usage:
-        rates = np.array([record.rates for record in records]).reshape(-1, len(self._totals))
-        return split_usage(rates.sum(axis=0))
+    def _follows_outage(self, now_s: float) -> bool:
+        return now_s - self._outage_end_s <= self._silence_s
 
-    def _read_counters(self, report: Report) -> Vector:
-        demand = report.demand
-        counters = np.zeros(len(self._totals))
-        counters[:_BOX_COUNTER_COUNT] = report.serving_s, report.training_s, report.late_count
-        for index, counts in enumerate(
-            (demand.offered, demand.refused, demand.labelled, demand.wrong), _BOX_COUNTER_COUNT
-        ):
-            counters[index::_TASK_COUNTER_COUNT] = resize_counts(counts, self.task_count)
-        return counters
+    def _switch_boot(self, last: ReceivedReport, report: Report) -> ReceivedReport | None:
+        """Keep `last` as a baseline, and return that of the boot which sent `report`."""
+        boots = self._earlier_boots.setdefault(report.box_id, {})
+        baseline = boots.get(report.demand.boot_id)
+        boots.pop(last.report.demand.boot_id, None)
+        boots[last.report.demand.boot_id] = last
+        if len(boots) > EARLIER_BOOT_COUNT_MAX + 1:
+            del boots[next(iter(boots))]
+        return baseline
+
+    def _add_demand(self, indices: Indices, demand: Vector) -> None:
+        sums, held_width = demand.sum(axis=0), self._held_demand.shape[1]
+        sums[:held_width] -= self._held_demand[indices].sum(axis=0)
+        self._held_demand[indices] = demand[:, :held_width]
+        self._demand += sums.reshape(DEMAND_FIELD_COUNT, -1)
+
+    def _store_rows(
+        self, indices: Indices, records: Table, batch: ReportBatch, times_s: float | Vector
+    ) -> None:
+        old, new = records["status"], batch.rows["status"]
+        round_step = new["upload_round"] - old["upload_round"]
+        records["previous_result"] *= round_step == 0
+        records["previous_result"][round_step == 1] = old["result"][round_step == 1]
+        records["status"], records["checksum"] = new, batch.rows["checksum"]
+        records["received_s"] = times_s
+        self._records[indices], self._contents[indices] = records, batch.contents
+        for name in batch.results[: RESULT_COUNT_MAX - len(self._result_names)]:
+            self._result_names[compute_checksum(name.encode())] = name
+
+    def _rebuild_columns(self, indices: Indices, capacity: int) -> None:
+        """Keep the rows at `indices`, and follow them with empty ones."""
+
+        def rebuild_column(column: Table) -> Table:
+            rebuilt = np.zeros((capacity, *column.shape[1:]), column.dtype)
+            rebuilt[: len(indices)] = column[indices]
+            return rebuilt
+
+        columns = (self._records, self._box_ids, self._contents, self._rates, self._held_demand)
+        self._records, self._box_ids, self._contents, self._rates, self._held_demand = map(
+            rebuild_column, columns
+        )
+        empty = self._records[len(indices) :]
+        empty["received_s"] = empty["peer_received_s"] = empty["last_late_s"] = -math.inf
+        empty["status"]["group"], self._contents[len(indices) :] = NO_GROUP, b""
 
 
-def _get_order(report: Report) -> tuple[float, ...]:
-    """Return a key that sorts the reports of one boot by the time at which they were made."""
-    return report.demand.sequence, report.serving_version, report.upload_round, report.serving_s
+def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
+    """Return `counts` cut or padded with zeros."""
+    resized = np.zeros(length)
+    resized[: len(counts)] = counts[:length]
+    return resized
+
+
+def count_values(values: NDArray[np.integer]) -> dict[int, int]:
+    """Return how often each value occurs, in ascending order of the values."""
+    distinct, counts = np.unique(values, return_counts=True)
+    return dict(zip(distinct.tolist(), counts.tolist(), strict=True))
 
 
 def split_usage(values: Vector) -> Usage:
-    serving_s, training_s, late = values[:_BOX_COUNTER_COUNT].tolist()
-    per_task = values[_BOX_COUNTER_COUNT:].reshape(-1, _TASK_COUNTER_COUNT).T
+    serving_s, training_s, late = values[:BOX_COUNTER_COUNT].tolist()
+    per_task = values[BOX_COUNTER_COUNT:].reshape(-1, TASK_COUNTER_COUNT).T
     return Usage(serving_s, training_s, late, *per_task)

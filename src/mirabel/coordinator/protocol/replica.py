@@ -307,7 +307,7 @@ class Replica:
                     if await self.history.is_round_lost(head, round_number, restored_round):
                         return UploadStatus("absent", reason="a restore has undone the round")
                     return UploadStatus("unknown", reason="the round's manifest has been pruned")
-                self._round_statuses = (round_number, _index_statuses(manifest))
+                self._round_statuses = (round_number, index_statuses(manifest))
             return self._round_statuses[1].get(box_id, UploadStatus("absent"))
 
     async def _find_stored_round(self) -> int:
@@ -332,7 +332,7 @@ class Replica:
         return head
 
 
-def _index_statuses(manifest: Manifest) -> dict[str, UploadStatus]:
+def index_statuses(manifest: Manifest) -> dict[str, UploadStatus]:
     statuses = {item.box_id: UploadStatus("counted", item.digest) for item in manifest.updates}
     for item in manifest.rejected:
         statuses[item.box_id] = UploadStatus("rejected", item.digest, reason=item.reason)

@@ -4,7 +4,6 @@ from mirabel.common.structs import Message
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.rounds.closing_rule import UploadActivity
 from mirabel.scheduling.demand import TaskGuidance
-from mirabel.wire.boxes import Report
 from mirabel.wire.operator import ReplicaStatus
 
 
@@ -18,11 +17,11 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     is_awaiting_uploads: bool = False  # it will close the round, by the closing rule
     early_round: int = 0  # the newest that the leader has shortened to an early one
     guidance: TaskGuidance | None  # only from the leader
-    reports: tuple[Report, ...] = ()  # those that boxes sent since the last heartbeat to this peer
+    batches: tuple[bytes, ...] = ()  # of reports, from its gateways since the last heartbeat
     disk_fault: str | None = None
     close_error: str | None = None  # why its attempts to close the open round keep failing
     missing_data: str | None = None  # what the next close needs and no reachable replica has
     settings_checksums: bytes = b""
     cluster_id: str | None = None
-    unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `reports` to these peers
-    forwarded_reports: tuple[Report, ...] = ()  # another replica's, which go no further
+    unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `batches` to these peers
+    forwarded_batches: tuple[bytes, ...] = ()  # another replica's, which go no further

@@ -39,7 +39,7 @@ class UploadActivity(Message, frozen=True, kw_only=True):
     started_box_ids: tuple[str, ...] = ()  # not held yet; listed only near the round's end
     has_queue: bool = False  # uploads wait for the replicas, perhaps of boxes that it cannot name
     idle_s: float = math.inf  # since any upload last made progress
-    failure_age_s: float = math.inf  # since it saw a replica or a worker fail
+    failure_age_s: float = math.inf  # since it saw a replica or a gateway fail
 
 
 class RoundProgress(NamedTuple):

@@ -1,4 +1,4 @@
-"""Connections, TLS and large bodies, in the replica's own process or in worker processes.
+"""Connections, TLS and large bodies, for a replica and for a gateway.
 
 Nothing here has protocol state or writes anything durable. See journal/worker-processes.md.
 """

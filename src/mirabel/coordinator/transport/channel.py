@@ -1,4 +1,4 @@
-"""Calls from a replica to the coroutines of its worker, over a private socket pair.
+"""Calls from a `GatewayPool` to the coroutines of one process, over a private socket pair.
 
 Like `multiprocessing`, it pickles arguments, results and exceptions.
 """
@@ -26,7 +26,7 @@ class Channel:
     async def call(self, method_name: str, *arguments: object) -> Any:
         """Cancellation reaches the other end. If that has exited, raise `ConnectionResetError`."""
         if self._writer.is_closing():
-            raise ConnectionResetError("the worker has exited")
+            raise ConnectionResetError("the gateway has exited")
         call_id = next(self._call_ids)
         result = self._calls[call_id] = asyncio.get_running_loop().create_future()
         self._send_message(call_id, method_name, arguments)
@@ -51,7 +51,7 @@ class Channel:
             self._writer.close()
             for result in self._calls.values():
                 if not result.done():
-                    result.set_result((None, ConnectionResetError("the worker has exited")))
+                    result.set_result((None, ConnectionResetError("the gateway has exited")))
 
     async def serve_calls(self, target: object) -> None:
         """Run the methods of `target` concurrently. Return once the other end has closed."""

@@ -29,7 +29,7 @@ HEADER_BYTES = 256
 QUEUED_HEADER_COUNT_MAX = 32 * 128  # aiohttp's limits on requests, and on the headers of each
 # A head is kept as bytes and as text, which takes up to four bytes a character.
 HEAD_EXPANSION_FACTOR = 5
-HEAD_COPY_COUNT = 3  # in a worker, in its request to the replica, and in the replica
+HEAD_COPY_COUNT = 3  # in a gateway, in its request to the replica, and in the replica
 
 _current_connection = ContextVar["Connection"]("current_connection")
 
@@ -81,6 +81,7 @@ class Connection(asyncio.Protocol):
         self._body: StreamReader | None = None  # of the latest request that a handler got
         self._buffer_bytes = self._queued_bytes = self._request_bytes = 0
         self._queued_line_count = 0
+        self._is_upgraded = False
         self.accepted_at = time.monotonic()
         self.task: asyncio.Task[object] | None = None  # the handshake, and then each handler
         self.abandoned_timeout_s = ABANDONED_REQUEST_TIMEOUT_S
@@ -93,6 +94,10 @@ class Connection(asyncio.Protocol):
             self._transport.abort()
         elif self.task is not None:
             self.task.cancel()
+
+    def upgrade(self) -> None:
+        self._owner.exempt_connection(self)
+        self._is_upgraded = True
 
     def reserve_buffers(self, byte_count: int) -> None:
         self._buffer_bytes = CONNECTION_BYTES + byte_count
@@ -123,7 +128,7 @@ class Connection(asyncio.Protocol):
             response = await handler(request)
         finally:
             self.task = None
-        # A worker checks no credential, but every such reply shows that the replica has.
+        # Every such reply shows that this process, or its replica, has checked a credential.
         if (
             response.status < 400
             and request.path.startswith("/v1/")
@@ -143,7 +148,7 @@ class Connection(asyncio.Protocol):
         body, previous_bytes = self._body, self._body.total_bytes if self._body else 0
         self._protocol.data_received(data)
         # aiohttp bounds the body that a handler reads. Only other bytes can be queued requests.
-        if body is None or body.is_eof():
+        if not self._is_upgraded and (body is None or body.is_eof()):
             data = data[body.total_bytes - previous_bytes :] if body else data
             self._queued_bytes += HEAD_EXPANSION_FACTOR * len(data)
             self._queued_line_count += min(data.count(b"\r\n"), QUEUED_HEADER_COUNT_MAX)
@@ -185,6 +190,11 @@ class Connection(asyncio.Protocol):
 @web.middleware
 async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
     return await _current_connection.get().handle_request(request, handler)
+
+
+def upgrade_connection() -> None:
+    """The calling handler has checked a credential, and its own protocol bounds the input."""
+    _current_connection.get().upgrade()
 
 
 def cancel_on_disconnect() -> None:

@@ -27,10 +27,11 @@ from mirabel.coordinator.transport.connections import (
 from mirabel.coordinator.transport.transfers import WRITE_TIMEOUT_S
 from mirabel.coordinator.transport.turns import TurnQueue
 from mirabel.security.tls import REPLICA_PROTOCOL_NAME
+from mirabel.wire.stream import STREAM_PATH
 
 logger = logging.getLogger(__name__)
 
-CONNECTIONS_MAX = 50_000
+CONNECTIONS_MAX = 50_000  # of one process
 LISTEN_BACKLOG = 8192
 ACCEPTS_PER_ITERATION_MAX = 64
 ACCEPT_RETRY_INTERVAL_S = 0.1
@@ -112,13 +113,13 @@ async def serve_sockets(
     *,
     is_public: bool = True,
 ) -> AsyncIterator[None]:
-    """Each of `process_count` processes on the port takes an equal share of the limits.
+    """Each of `process_count` processes on the port takes an equal share of the anonymous bytes.
 
-    A socket that is not public has none: its clients are the workers, which have applied them.
+    A socket that is not public has no limit: its clients are gateways, which have applied them.
     """
     # Connections beyond the limit are closed at once, so that the stores can still open files.
     descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8) // process_count
+    count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8)
     limits = (
         (count_max, ANONYMOUS_BYTES_MAX // process_count) if is_public else (math.inf, math.inf)
     )
@@ -266,6 +267,6 @@ def _ignore_connection_errors(loop: asyncio.AbstractEventLoop, context: dict[str
 async def _remove_optional_headers(request: web.Request, response: web.StreamResponse) -> None:
     """Every box gets a directive every few seconds, over a metered link."""
     response.headers.pop(hdrs.SERVER, None)
-    if request.path == "/v1/reports":
+    if request.path in ("/v1/reports", STREAM_PATH):
         response.headers.pop(hdrs.DATE, None)
         response.headers.pop(hdrs.CONTENT_TYPE, None)

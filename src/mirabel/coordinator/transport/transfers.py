@@ -62,16 +62,19 @@ def create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
     )
 
 
+def create_connector(context: ssl.SSLContext | None) -> aiohttp.TCPConnector:
+    """For connections to replicas on other machines."""
+    return aiohttp.TCPConnector(
+        ssl=context or True,
+        resolver=LastAddressResolver(),
+        limit=0,
+        keepalive_timeout=CLIENT_KEEPALIVE_S,
+    )
+
+
 class Transfers:
     def __init__(self, peer_context: ssl.SSLContext | None) -> None:
-        self._peer_session = create_session(
-            aiohttp.TCPConnector(
-                ssl=peer_context or True,
-                resolver=LastAddressResolver(),
-                limit=0,
-                keepalive_timeout=CLIENT_KEEPALIVE_S,
-            )
-        )
+        self._peer_session = create_session(create_connector(peer_context))
         self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, BACKLOG_BYTES_MAX)
         # The latest chunk of an update that can still arrive in time, on `time.monotonic`.
         self.received_at = -math.inf
@@ -100,7 +103,7 @@ class Transfers:
         loop, started_s = asyncio.get_running_loop(), time.monotonic()
         start_offset, end_offset = offset, offset + (request.content_length or 0)
         if is_from_box:
-            _limit_receive_buffer(request)
+            limit_receive_buffer(request)
         request.content.set_read_chunk_size(READ_CHUNK_BYTES)
         try:
             while offset < end_offset:
@@ -249,7 +252,7 @@ def _write_chunk(path: Path, offset: int, chunk: bytes) -> None:
         file.write(chunk)
 
 
-def _limit_receive_buffer(request: web.Request) -> None:
+def limit_receive_buffer(request: web.Request) -> None:
     """Keep the bodies that wait on this connection at their sender.
 
     The kernel would grow the buffer during one upload until it holds all of the next. Thousands of

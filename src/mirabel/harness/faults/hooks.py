@@ -17,6 +17,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.hooks import ClusterHooks
+from mirabel.common.files import Bytes
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus import etcd_process
 from mirabel.harness.clock import RunClock
@@ -33,7 +34,7 @@ from mirabel.harness.history.events import (
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
 from mirabel.learning.model.model import Model, preload_model
-from mirabel.wire.boxes import Directive, Receipt, Report, UploadStatus
+from mirabel.wire.boxes import Directive, Receipt, UploadStatus
 from mirabel.wire.client import (
     CoordinatorClient,
     RefusedError,
@@ -155,8 +156,8 @@ class _ScenarioClient(CoordinatorClient):
         self._hooks = hooks
         self._duplicates: asyncio.Future[list[None]] | None = None
 
-    async def send_report(self, report: Report) -> Directive:
-        directive = await super().send_report(report)
+    def decode_directive(self, content: Bytes) -> Directive:
+        directive = super().decode_directive(content)
         return self._hooks.faults.alter_directive(directive, self._hooks.get_time_s())
 
     async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt | None:

@@ -17,7 +17,7 @@ from mirabel.cluster.layout import BoxNode, Node
 from mirabel.cluster.local import LocalCluster
 from mirabel.common.errors import OperationError
 from mirabel.common.processes import list_child_pids
-from mirabel.coordinator.transport import worker
+from mirabel.coordinator.transport.gateway_pool import GATEWAY_MODULE
 from mirabel.harness.faults import periodic_stop
 
 # "trainer" is a box's training side: its agent and its trainer. "member" is a replica's etcd.
@@ -178,9 +178,9 @@ def _list_pids(node: Node, scope: Scope) -> list[int]:
 
 
 def _is_member(pid: int) -> bool:
-    """A replica's other children are its workers."""
+    """A replica's other children are its gateways."""
     with contextlib.suppress(psutil.Error):
-        return worker.__name__ not in psutil.Process(pid).cmdline()
+        return GATEWAY_MODULE not in psutil.Process(pid).cmdline()
     return False
 
 

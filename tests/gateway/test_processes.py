@@ -1,4 +1,4 @@
-"""Replicas behind real worker processes."""
+"""Replicas behind real gateway processes."""
 
 import asyncio
 import errno
@@ -14,7 +14,7 @@ from mirabel.coordinator import main
 from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.transport import frontend, worker
+from mirabel.coordinator.transport import gateway_pool, replica_port
 from mirabel.coordinator.transport.transfers import (
     BACKLOG_BYTES_MAX,
     CHUNKS_PER_ITERATION,
@@ -26,9 +26,13 @@ from tests.support.replicas import is_alive
 from tests.support.waiting import wait_until, wait_until_async
 
 
-def list_workers(parent_pid=None):
+def list_gateways(parent_pid=None):
     children = psutil.Process(parent_pid).children()
-    return [child for child in children if is_alive(child) and worker.__name__ in child.cmdline()]
+    return [
+        child
+        for child in children
+        if is_alive(child) and gateway_pool.GATEWAY_MODULE in child.cmdline()
+    ]
 
 
 @pytest.mark.parametrize(
@@ -37,20 +41,20 @@ def list_workers(parent_pid=None):
 )
 def test_the_default_worker_count(monkeypatch, host, core_count, configured, expected):
     monkeypatch.delenv("MIRABEL_WORKER_COUNT", raising=False)
-    monkeypatch.setattr(frontend, "count_available_cores", lambda: core_count)
-    assert frontend.choose_worker_count(Mock(host=host, worker_count=configured)) == expected
+    monkeypatch.setattr(replica_port, "count_available_cores", lambda: core_count)
+    assert replica_port.choose_worker_count(Mock(host=host, worker_count=configured)) == expected
 
 
 def test_the_environment_replaces_only_the_default_worker_count(monkeypatch):
     monkeypatch.setenv("MIRABEL_WORKER_COUNT", "2")
-    assert frontend.choose_worker_count(Mock(host="127.0.0.1", worker_count=None)) == 2
-    assert frontend.choose_worker_count(Mock(host="127.0.0.1", worker_count=0)) == 0
+    assert replica_port.choose_worker_count(Mock(host="127.0.0.1", worker_count=None)) == 2
+    assert replica_port.choose_worker_count(Mock(host="127.0.0.1", worker_count=0)) == 0
     monkeypatch.setenv("MIRABEL_WORKER_COUNT", "-1")
     with pytest.raises(InputError, match="MIRABEL_WORKER_COUNT = '-1'"):
-        frontend.choose_worker_count(Mock(worker_count=None))
+        replica_port.choose_worker_count(Mock(worker_count=None))
 
 
-async def test_a_worker_caches_content_but_the_replica_decides_every_request(tmp_path, monkeypatch):
+async def test_a_gateway_caches_content_and_refuses_a_revoked_box(tmp_path, monkeypatch):
     statuses, send_content = [], Transfers.send_content
 
     async def record_status(*arguments):
@@ -121,42 +125,42 @@ async def test_only_large_uploads_fill_the_backlog_and_health_checks_overtake_it
 
 
 @pytest.mark.cluster
-async def test_every_update_counts_although_workers_die_during_the_uploads(tmp_path, caplog):
+async def test_every_update_counts_although_gateways_die_during_the_uploads(tmp_path, caplog):
     async with run_embedded_replicas(tmp_path, 3, tls=True, worker_count=1) as replicas:
         fleet = replicas[0]
         uploads = [fleet.create_upload(f"box-{index:02}", seed=index) for index in range(40)]
         tasks = [asyncio.create_task(fleet.send_upload(upload)) for upload in uploads]
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        for process in list_workers():
+        for process in list_gateways():
             process.kill()
         await asyncio.gather(*tasks)
         manifest = await fleet.decide_round(1)
     assert [item.digest for item in manifest.updates] == [upload.digest for upload in uploads]
-    assert caplog.messages.count("worker_failed") == 3
-    assert not list_workers()
+    assert caplog.messages.count("gateway_failed") == 3
+    assert not list_gateways()
 
 
-async def test_a_hung_worker_is_replaced_even_if_the_tls_files_have_changed(tmp_path, monkeypatch):
-    monkeypatch.setattr(frontend, "PING_INTERVAL_S", 0.05)
-    monkeypatch.setattr(frontend, "START_INTERVAL_COUNT_MAX", 1000)
+async def test_a_hung_gateway_is_replaced_even_if_the_tls_files_have_changed(tmp_path, monkeypatch):
+    monkeypatch.setattr(gateway_pool, "PING_INTERVAL_S", 0.05)
+    monkeypatch.setattr(gateway_pool, "START_INTERVAL_COUNT_MAX", 1000)
     async with run_embedded_replica(tmp_path, tls=True, worker_count=1) as replica:
         for path in msgspec.structs.astuple(replica.config.tls):
             path.write_text("partly copied")
-        (process,) = list_workers()
+        (process,) = list_gateways()
         process.suspend()
         await replica.send_upload(replica.create_upload("box-a"))
         assert not is_alive(process)
 
 
-async def test_heartbeats_show_a_hung_workers_uploads_and_then_its_failure(tmp_path, monkeypatch):
+async def test_heartbeats_show_a_hung_gateways_uploads_and_then_its_failure(tmp_path, monkeypatch):
     nodes = []
     monkeypatch.setattr(main, "Node", lambda *items: nodes.append(Node(*items)) or nodes[0])
-    monkeypatch.setattr(frontend, "MISSED_INTERVAL_COUNT_MAX", 1000)
+    monkeypatch.setattr(gateway_pool, "MISSED_INTERVAL_COUNT_MAX", 1000)
     async with run_embedded_replica(tmp_path, worker_count=1):
-        (node,), (process,) = nodes, list_workers()
-        await node.frontend.release_worker_memory()  # it follows the first ping
+        (node,), (process,) = nodes, list_gateways()
+        await node.port.pool.release_memory()  # it follows the first ping
         process.suspend()
-        await wait_until_async(lambda: node.frontend.has_silent_worker)
+        await wait_until_async(lambda: node.port.pool.has_silent_process)
         assert node.create_heartbeat().uploads.has_queue
         age_s = node.create_heartbeat().uploads.failure_age_s
         assert age_s > 1
@@ -166,16 +170,16 @@ async def test_heartbeats_show_a_hung_workers_uploads_and_then_its_failure(tmp_p
 
 
 @pytest.mark.cluster
-def test_a_killed_replica_leaves_no_worker_even_if_that_is_paused(tmp_path):
+def test_a_killed_replica_leaves_no_gateway_even_if_that_is_paused(tmp_path):
     with run_cluster(tmp_path, box_count=0, worker_count=1) as cluster:
         replica_pid = cluster.read_nodes().coordinators[0].pids[0]
-        (process,) = list_workers(replica_pid)
+        (process,) = list_gateways(replica_pid)
         process.suspend()
         psutil.Process(replica_pid).kill()
         wait_until(lambda: not is_alive(process))
 
 
-async def test_a_worker_that_cannot_be_started_is_tried_again(tmp_path, monkeypatch):
+async def test_a_gateway_that_cannot_be_started_is_tried_again(tmp_path, monkeypatch):
     async def fail_once(*_, **__):
         monkeypatch.undo()
         has_failed.set()
@@ -184,7 +188,7 @@ async def test_a_worker_that_cannot_be_started_is_tried_again(tmp_path, monkeypa
     has_failed = asyncio.Event()
     async with run_embedded_replica(tmp_path, worker_count=1) as replica:
         monkeypatch.setattr(asyncio, "create_subprocess_exec", fail_once)
-        list_workers()[0].kill()
+        list_gateways()[0].kill()
         await has_failed.wait()
         upload = replica.create_upload("box-a")
         (result,) = await asyncio.gather(replica.send_upload(upload), return_exceptions=True)

@@ -1,0 +1,58 @@
+"""Write the files of a gateway that runs on a machine of its own."""
+
+import itertools
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from mirabel.cluster.backups import read_coordinator_configs
+from mirabel.cluster.enrollment import CA_FILE, CREDENTIAL_FILE, TLS_FILES, write_node_files
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.plan import GatewayPlan, choose_listening_host, format_url
+from mirabel.cluster.rotation import read_authority
+from mirabel.common.errors import InputError
+from mirabel.gateway.config import GatewayConfig
+from mirabel.security.certificates import issue_certificate
+from mirabel.security.credentials import Identity, issue_credential, read_secret
+from mirabel.security.tls import is_loopback
+
+
+def add_gateway(layout: FleetLayout, plan: GatewayPlan) -> Path:
+    """Return the new configuration file. No replica has to run, or to restart.
+
+    Each gateway gets an id that no directory of the fleet has, so a revoked one stays revoked.
+    """
+    coordinator = next(iter(read_coordinator_configs(layout).values()))
+    replica_hosts = [urlsplit(item.url).hostname for item in coordinator.replicas]
+    if coordinator.tls and plan.host in replica_hosts and not is_loopback(plan.host):
+        raise InputError(
+            f"{plan.host} is a coordinator's host, for which a gateway must get no certificate; "
+            "that coordinator runs gateways of its own"
+        )
+    paths = (layout.get_config_file(f"gateway-{index}") for index in itertools.count())
+    config_file = next(path for path in paths if not path.parent.exists())
+    gateway_id = config_file.parent.name
+    credential = issue_credential(
+        read_secret(coordinator.secret_file), Identity("gateway", gateway_id)
+    )
+    files = {CREDENTIAL_FILE: f"{credential}\n".encode()}
+    if coordinator.tls is not None:
+        authority = read_authority(layout)
+        pair = issue_certificate(authority, gateway_id, [plan.host])
+        files[TLS_FILES.certificate_file], files[TLS_FILES.key_file] = (
+            pair.certificate_pem,
+            pair.key_pem,
+        )
+        files[CA_FILE] = authority.certificate_pem
+    config = GatewayConfig(
+        id=gateway_id,
+        url=format_url(plan.host, plan.port, coordinator.tls is not None),
+        host=choose_listening_host(plan.host),
+        port=plan.port,
+        coordinator_urls=tuple(item.url for item in coordinator.replicas),
+        credential_file=CREDENTIAL_FILE,
+        process_count=plan.process_count,
+        allow_plaintext=coordinator.allow_plaintext,
+        tls=TLS_FILES if coordinator.tls else None,
+    )
+    write_node_files(config_file, config, files)
+    return config_file

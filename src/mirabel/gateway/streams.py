@@ -1,0 +1,169 @@
+"""The gateway's end of `mirabel.wire.stream`: it answers requests, and pushes directives."""
+
+import asyncio
+import contextlib
+import math
+import time
+from dataclasses import dataclass
+
+import msgspec
+from aiohttp import WSMsgType, hdrs, web
+
+from mirabel.coordinator.api.replies import EXPECTED_ERRORS, classify_error
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.transport.connections import upgrade_connection
+from mirabel.gateway.files import FileCache
+from mirabel.gateway.follower import FleetFollower
+from mirabel.gateway.reports import REPORT_BYTES_MAX, ReportService
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.scheduling.report_timing import get_report_interval_s
+from mirabel.security.credentials import Identity
+from mirabel.wire.boxes import ErrorReply, Report
+from mirabel.wire.stream import CHUNK_BYTES, STREAMED_FILE_BYTES_MAX, Frame
+
+STREAMS_PER_BOX_MAX = 4  # a new one ends the oldest, whose box may have lost its address
+PUSHES_PER_ITERATION = 64  # the first boxes' downloads proceed while the others are told
+STANDBY_INTERVAL_COUNT = 2.5  # a stream with no report for this many intervals is a standby
+# A round's end that moves forward by this part of a report interval is pushed.
+SHORTENING_FRACTION_MIN = 0.1
+SHORTENING_MIN_S = 0.25
+_NO_DRAIN = 1 << 62  # a push must not wait for one slow box
+
+
+@dataclass(slots=True, eq=False)
+class _Stream:
+    request: web.Request
+    socket: web.WebSocketResponse
+    identity: Identity
+    report: Report | None = None
+    reported_s: float = -math.inf
+    noticed_round: int = 0
+
+    @property
+    def has_drift(self) -> bool:
+        report = self.report
+        return report is not None and (
+            report.serving_variant != STABLE or bool(report.demand.alarm_task_indices)
+        )
+
+    async def send_frame(self, kind: Frame, payload: bytes | memoryview = b"") -> None:
+        await self.socket.send_bytes(kind.value + payload)
+
+    def abort(self) -> None:
+        if self.request.transport is not None:
+            self.request.transport.abort()
+
+
+class StreamService:
+    def __init__(self, follower: FleetFollower, reports: ReportService, files: FileCache) -> None:
+        self._follower = follower
+        self._reports = reports
+        self._files = files
+        self._streams: dict[str, list[_Stream]] = {}  # by box
+
+    async def serve_stream(self, request: web.Request) -> web.StreamResponse:
+        authorization = request.headers.get(hdrs.AUTHORIZATION, "")
+        identity = await self._follower.authenticate(authorization)
+        socket = web.WebSocketResponse(
+            timeout=0, compress=False, max_msg_size=REPORT_BYTES_MAX + 2, writer_limit=_NO_DRAIN
+        )
+        self._follower.get_state()
+        await socket.prepare(request)
+        upgrade_connection()
+        streams = self._streams.setdefault(identity.name, [])
+        streams.append(stream := _Stream(request, socket, identity))
+        if len(streams) > STREAMS_PER_BOX_MAX:
+            streams[-1 - STREAMS_PER_BOX_MAX].abort()
+        try:
+            with contextlib.suppress(ConnectionError, UnavailableError):
+                await self._send_notice(stream)  # a commit may have followed the box's last report
+                async for message in socket:
+                    if message.type != WSMsgType.BINARY:
+                        break
+                    await self._answer_request(stream, authorization, message.data)
+                    await request.writer.drain()
+        finally:
+            streams.remove(stream)
+            if not streams:
+                del self._streams[identity.name]
+            stream.abort()
+        return socket
+
+    async def push_directives(self) -> None:
+        """Tell every box when a round begins, is frozen or resumed, or is shortened, forever."""
+        follower, pushed_key, pushed_end_s = self._follower, None, math.inf
+        while True:
+            await follower.has_new_view.wait()
+            follower.has_new_view.clear()
+            with contextlib.suppress(UnavailableError):
+                state, offer = follower.get_state()
+                interval_s = get_report_interval_s(state.period_s)
+                key = (state.number, offer.version.version, state.is_frozen, state.is_early)
+                end_s = time.monotonic() + follower.get_remaining_s()
+                margin_s = max(SHORTENING_FRACTION_MIN * interval_s, SHORTENING_MIN_S)
+                if key != pushed_key or (end_s < pushed_end_s - margin_s and not state.is_frozen):
+                    await self._push_to_all(time.monotonic() - STANDBY_INTERVAL_COUNT * interval_s)
+                    pushed_key, pushed_end_s = key, end_s
+
+    def abort_streams(self) -> None:
+        for stream in self._list_streams():
+            stream.abort()
+
+    def _list_streams(self) -> list[_Stream]:
+        return [stream for streams in self._streams.values() for stream in streams]
+
+    async def _push_to_all(self, standby_s: float) -> None:
+        streams = self._list_streams()
+        streams.sort(key=lambda item: (item.reported_s < standby_s, not item.has_drift))
+        for start in range(0, len(streams), PUSHES_PER_ITERATION):
+            await asyncio.sleep(0)
+            if not self._follower.has_fresh_view:
+                raise UnavailableError("the gateway has no current view of the fleet")
+            for stream in streams[start : start + PUSHES_PER_ITERATION]:
+                with contextlib.suppress(ConnectionError):
+                    await self._push_to_box(stream, standby_s)
+
+    async def _push_to_box(self, stream: _Stream, standby_s: float) -> None:
+        if not self._follower.is_valid(stream.identity):
+            stream.abort()
+        elif stream.request.protocol.writing_paused:
+            return  # the reply to its next report has the news
+        elif stream.report is None or stream.reported_s < standby_s:
+            stream.report = None
+            await self._send_notice(stream)
+        else:
+            await stream.send_frame(Frame.PUSH, self._reports.encode_directive(stream.report))
+
+    async def _send_notice(self, stream: _Stream) -> None:
+        state, _ = self._follower.get_state()
+        if stream.noticed_round != state.number:
+            stream.noticed_round = state.number
+            await stream.send_frame(Frame.NOTICE, msgspec.msgpack.encode(state.number))
+
+    async def _answer_request(self, stream: _Stream, authorization: str, frame: bytes) -> None:
+        kind, payload = frame[:1], frame[1:]
+        try:
+            if kind == Frame.REPORT.value:
+                stream.report = await self._reports.accept_report(authorization, payload)
+                stream.reported_s = time.monotonic()
+                await stream.send_frame(Frame.REPLY, self._reports.encode_directive(stream.report))
+            elif kind == Frame.DOWNLOAD.value:
+                await self._send_file(stream, authorization, payload.decode(errors="replace"))
+            else:
+                await stream.send_frame(Frame.USE_HTTP)
+        except EXPECTED_ERRORS as error:
+            status, code = classify_error(error)
+            reply = (status, ErrorReply(code, str(error) or code))
+            await stream.send_frame(Frame.ERROR, msgspec.msgpack.encode(reply))
+
+    async def _send_file(self, stream: _Stream, authorization: str, path: str) -> None:
+        identity = await self._follower.authenticate(authorization)
+        is_delta = path.startswith("/v1/deltas/")
+        if is_delta and (digest := self._files.find_offered_digest(path, identity.name)):
+            fetch = await self._files.fetch_file(path, digest, authorization)
+            if len(content := memoryview(fetch.result()[1])) <= STREAMED_FILE_BYTES_MAX:
+                while len(content) > CHUNK_BYTES:
+                    await stream.send_frame(Frame.CHUNK, content[:CHUNK_BYTES])
+                    content = content[CHUNK_BYTES:]
+                return await stream.send_frame(Frame.REPLY, content)
+        return await stream.send_frame(Frame.USE_HTTP)

@@ -1,0 +1,113 @@
+"""Reports, pushes and deltas on a box's WebSocket."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from mirabel.gateway import streams
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.wire.client import CoordinatorClient, RefusedError
+from mirabel.wire.stream import Frame
+from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
+from tests.support.streams import run_streaming_box
+from tests.support.waiting import wait_until_async
+
+
+def forbid_http(monkeypatch, box):
+    monkeypatch.setattr(box.client, "_request", None)
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+async def test_version_is_pushed_and_its_delta_needs_no_other_connection(
+    tmp_path, monkeypatch, worker_count
+):
+    monkeypatch.setattr(streams, "CHUNK_BYTES", 100)
+    async with (
+        run_embedded_replica(tmp_path, tls=True, worker_count=worker_count) as replica,
+        run_streaming_box(replica, "box-a") as box,
+    ):
+        forbid_http(monkeypatch, box)
+        await replica.send_upload(replica.create_upload("box-b"))
+        digest = (await replica.decide_round(1)).model_digest
+        await wait_until_async(lambda: box.list_events("push")[-1].frozen)
+        assert [(item.round, item.frozen) for item in box.list_events("push")][-2:] == [
+            (2, False),
+            (2, True),
+        ]
+        assert box.list_events("push")[-1].model.digest == digest
+        await box.client.download_file(f"/v1/deltas/{digest}", delta := bytearray(), 1 << 20)
+        base, model = [await asyncio.to_thread(replica.operator.download_model, n) for n in (1, 2)]
+        assert apply_delta(replica.model, base, delta) == model
+        assert (await box.send_report()).round == 2
+
+
+async def test_boxes_with_a_drift_are_told_first(tmp_path, monkeypatch):
+    box_ids, send_frame = [], streams._Stream.send_frame
+
+    async def record_push(stream, kind, payload=b""):
+        box_ids.extend([stream.identity.name] * (kind is Frame.PUSH))
+        await send_frame(stream, kind, payload)
+
+    async with run_embedded_replica(tmp_path) as replica, contextlib.AsyncExitStack() as stack:
+        for box_id, alarms in (("a", ()), ("drifted", (0,)), ("b", ())):
+            await stack.enter_async_context(
+                run_streaming_box(replica, box_id, alarm_task_indices=alarms)
+            )
+        monkeypatch.setattr(streams._Stream, "send_frame", record_push)
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+        await wait_until_async(lambda: len(box_ids) >= 3)
+    assert box_ids[:3] == ["drifted", "a", "b"]
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+async def test_revoked_box_gets_nothing_more_on_its_stream(tmp_path, worker_count):
+    async with (
+        run_embedded_replica(tmp_path, worker_count=worker_count) as replica,
+        run_streaming_box(replica, "box-a") as box,
+    ):
+        await asyncio.to_thread(replica.operator.revoke_box, "box-a")
+        with pytest.raises(RefusedError, match="401"):
+            await box.send_report()
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+        await wait_until_async(lambda: box.list_events("loss"))
+        assert not box.list_events("push")
+
+
+async def test_large_delta_and_bad_frames_fall_back_to_http(tmp_path, monkeypatch):
+    monkeypatch.setattr(streams, "STREAMED_FILE_BYTES_MAX", 10)
+    async with run_embedded_replica(tmp_path) as replica, run_streaming_box(replica, "a") as box:
+        await replica.send_upload(replica.create_upload("box-b"))
+        path = f"/v1/deltas/{(await replica.decide_round(1)).model_digest}"
+        await box.client.download_file(path, delta := bytearray(), 1 << 20)
+        assert delta == (await replica.send_request("GET", path, "a", "box"))[1]
+        (stream,) = box.client.streams.values()
+        assert (await stream.send_request(Frame.REPORT, b"\xc1", print))[0] is Frame.ERROR
+        assert (await stream.send_request(Frame.DOWNLOAD, b"\xff", print))[0] is Frame.USE_HTTP
+        with pytest.raises(ConnectionError):
+            await stream.send_request(Frame.REPORT, bytes(1 << 20), print)
+        assert (await box.send_report()).round == 2
+
+
+@pytest.mark.cluster
+async def test_box_moves_to_its_standby_with_no_new_connection(tmp_path, monkeypatch):
+    async with run_embedded_replicas(tmp_path, 3, tls=True) as (first, second, _):
+        async with run_streaming_box(second, "box-a") as box:
+            assert list(box.client.streams) == second.urls[:2]
+            await asyncio.to_thread(second.operator.roll_back, 1)
+            await wait_until_async(lambda: max(box.list_events("standby"), default=0) > 1)
+            await first.stop()
+            await wait_until_async(lambda: box.list_events("loss"))
+            request, urls = CoordinatorClient._request, []
+            monkeypatch.setattr(
+                box.client,
+                "_request",
+                lambda *items, **options: (
+                    urls.append(items[1]) or request(box.client, *items, **options)
+                ),
+            )
+            await box.send_report()
+            assert urls == [f"{second.urls[0]}/v1/reports"]
+            await box.open_streams()
+            assert set(box.client.streams) == set(second.urls[1:])
+        await first.start()
