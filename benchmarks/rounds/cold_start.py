@@ -1,20 +1,17 @@
-"""Start 6,000 boxes that have no model within 5 s. Each connects with TLS and downloads 2 MB.
+"""Start a large emulated fleet with no model. Each box connects with TLS and downloads 2 MB.
 
-python -m benchmarks.rounds.cold_start
+python -m benchmarks.rounds.cold_start --boxes 50000
 """
 
-from benchmarks.rounds.fleet import Traffic, run_fleet
-from benchmarks.rounds.measurement import create_parser, print_result
+from benchmarks.rounds.large_fleet import create_fleet_parser, run_large_fleet
+from benchmarks.rounds.measurement import print_result
 
 
 def main():
-    parser = create_parser(__doc__)
-    parser.add_argument("--boxes", type=int, default=6000)
-    parser.add_argument("--window-s", type=float, default=5.0)
-    options = parser.parse_args()
-    traffic = Traffic(tls=True, is_compressed=True, is_connected=False)
-    with run_fleet(options, options.boxes, 120.0, traffic) as fleet:
+    options = create_fleet_parser(__doc__).parse_args()
+    with run_large_fleet(options, has_model=False) as fleet:
         print_result(**fleet.start_boxes(options.window_s))
+        print_result(**fleet.time_queries())
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.rounds.generator import MARKER, RoundOrder, StartOrder, run_generator
+from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
 from benchmarks.rounds.measurement import ResourceMeter, use_checkout, use_cores
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import LOCAL_RECORD_ROOT, FleetPlan
@@ -21,7 +21,7 @@ from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails
-from mirabel.coordinator.transport.frontend import get_default_worker_count
+from mirabel.coordinator.transport.replica_port import get_default_worker_count
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.sources import DataSettings
 from mirabel.learning.exchange.updates import create_random_update, decode_update
@@ -40,7 +40,6 @@ class Traffic:
     tls: bool = False
     is_compressed: bool = False
     uplink_mbit_s: tuple[float, float] | None = None  # each box draws log-uniformly from the range
-    is_connected: bool = True  # each box starts with an open connection, as a running box has
 
     @property
     def policy_overrides(self):
@@ -74,18 +73,6 @@ class Fleet:
         self._connections = connections
         self._traffic = traffic
         self._checks_model = checks_model
-
-    def start_boxes(self, window_s):
-        """Have every box fetch its first model, and return the figures."""
-        started_at = time.monotonic()
-        for connection in self._connections:
-            connection.send(StartOrder(window_s))
-        failure_counts = [item for connection in self._connections for item in connection.recv()]
-        return {
-            "boxes": len(failure_counts),
-            "ready_s": time.monotonic() - started_at,
-            "failed_on_every_replica": sum(map(bool, failure_counts)),
-        }
 
     def play_round(
         self,
@@ -122,13 +109,10 @@ class Fleet:
         }
 
     def find_leader(self):
-        statuses = self.operator.get_statuses().values()
-        return next(item.leader_id for item in statuses if getattr(item, "leader_id", None))
+        return find_leader(self.operator)
 
     def kill_replica(self, replica_id, signal_number=signal.SIGKILL):
-        for pid in self.cluster.read_nodes().get_node(replica_id).pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+        signal_replica(self.cluster, replica_id, signal_number)
 
     def _check_round(self, manifest, outcomes):
         """Every receipt is in the manifest, and the model holds each listed update exactly once."""
@@ -169,6 +153,17 @@ class Fleet:
             raise ValueError(f"the model is off by {error_in_updates:.2f} of one update's marker")
 
 
+def find_leader(operator):
+    statuses = operator.get_statuses().values()
+    return next(item.leader_id for item in statuses if getattr(item, "leader_id", None))
+
+
+def signal_replica(cluster, replica_id, signal_number):
+    for pid in cluster.read_nodes().get_node(replica_id).pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
 def summarize_outcomes(outcomes, ends_at):
     first_upload_at = min(item.upload_started_at for item in outcomes)
     receipts = [item for item in outcomes if item.refusal is None]
@@ -195,7 +190,8 @@ def summarize_outcomes(outcomes, ends_at):
 
 
 @contextlib.contextmanager
-def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_record=False):
+def run_coordinators(options, round_period_s, traffic, replica_count=3, has_record=False):
+    """Yield a cluster of frozen replicas."""
     assets = prepare_assets(DataSettings(), seed=1)
     worker_count = options.workers
     if worker_count is None and options.checkout is None:  # an older checkout has no workers
@@ -222,12 +218,21 @@ def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_
         with use_cores(options.server_cores), use_checkout(options.checkout):
             # The launcher of an older checkout has no option for cores.
             cluster = stack.enter_context(LocalCluster(Path(directory), plan, cores_per_box=None))
+        yield cluster
+
+
+@contextlib.contextmanager
+def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_record=False):
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(
+            run_coordinators(options, round_period_s, traffic, replica_count, has_record)
+        )
         config = read_toml(cluster.layout.get_config_file("coordinator-0"), CoordinatorConfig)
         target = Target(
             tuple(node.url for node in cluster.read_nodes().coordinators),
             read_secret(config.secret_file),
             cluster.layout.ca_file if traffic.tls else None,
-            assets.spec,
+            config.fleet.model,
             round_period_s,
             traffic,
         )

@@ -1,32 +1,29 @@
-"""6,000 boxes' reports, paced uploads and downloads in a 120 s round, with one replica down.
+"""Whole rounds of a large emulated fleet over TLS: reports, cohorts, the commit and its delivery.
 
-python -m benchmarks.rounds.full_fleet
+    python -m benchmarks.rounds.full_fleet --boxes 50000 --faults none none kill stop
+
+The boxes boot during the first round. A fault hits every process of the leader's machine 0.2 s
+before a round's end. Delivery is timed from the first box that hears of the commit.
 """
 
-from benchmarks.rounds.fleet import Traffic, run_fleet
-from benchmarks.rounds.measurement import create_parser, print_result
+from benchmarks.rounds.large_fleet import FAULT_SIGNALS, create_fleet_parser, run_large_fleet
+from benchmarks.rounds.measurement import print_result
 
 
 def main():
-    parser = create_parser(__doc__)
-    parser.add_argument("--boxes", type=int, default=6000)
-    parser.add_argument("--round-period", type=float, default=120.0)
-    parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--tls", action="store_true")
-    parser.add_argument("--compressed", action="store_true", help="use the default codec")
-    parser.add_argument(
-        "--uplink-mbit-s",
-        type=float,
-        nargs=2,
-        metavar=("LOW", "HIGH"),
-        help="limit each box's uplink to a rate in this range, in 1,400-byte segments",
-    )
+    parser = create_fleet_parser(__doc__)
+    choices = ("none", *FAULT_SIGNALS)
+    parser.add_argument("--faults", nargs="+", choices=choices, default=choices, help="by round")
+    parser.add_argument("--fault-lead-s", type=float, default=0.2)
     options = parser.parse_args()
-    traffic = Traffic(options.tls, options.compressed, options.uplink_mbit_s)
-    with run_fleet(options, options.boxes, options.round_period, traffic) as fleet:
-        fleet.kill_replica(fleet.find_leader())
-        for _ in range(options.rounds):
-            print_result(**fleet.play_round(None, sends_reports=True))
+    with run_large_fleet(options, has_model=True) as fleet:
+        fleet.operator.resume_fleet()
+        print_result(**fleet.start_boxes(options.window_s))
+        for fault in options.faults:
+            print_result(
+                **fleet.play_round(None if fault == "none" else fault, options.fault_lead_s)
+            )
+        print_result(**fleet.time_queries())
 
 
 if __name__ == "__main__":

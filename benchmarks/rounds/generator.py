@@ -19,7 +19,6 @@ import numpy as np
 import uvloop
 
 from mirabel.cluster.plan import format_box_id
-from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.exchange.updates import decode_update
@@ -50,11 +49,6 @@ ROUND_TIMEOUT_S = 300.0
 UNSENT_BYTES_MAX = 128 << 10
 SO_MAX_PACING_RATE, TCP_NOTSENT_LOWAT = 47, 25  # Linux; some builds of Python lack these names
 CELLULAR_SEGMENT_BYTES = 1400
-
-
-@dataclass(frozen=True)
-class StartOrder:
-    window_s: float  # the boxes boot at times drawn uniformly from this long
 
 
 @dataclass(frozen=True)
@@ -119,22 +113,6 @@ class SimulatedBox:
         )
         self._upload_lead_s = directive.upload_lead_s
         return directive
-
-    async def fetch_first_model(self, order):
-        """Retry as a box's installer does, and return how often every replica failed."""
-        await asyncio.sleep(self._random.uniform(0, order.window_s))
-        reporting = asyncio.create_task(self.send_report())
-        content, failure_count = DigestingSink(), 0
-        for backoff_s in generate_backoffs(0.1, REPORT_INTERVAL_S):
-            with contextlib.suppress(UnavailableError):
-                pointer = await self.client.read_current_model()
-                await self.client.download_file(f"/v1/models/{pointer.digest}", content, 1 << 30)
-                content.check_digest(pointer.digest)
-                break
-            failure_count += 1
-            await asyncio.sleep(backoff_s)
-        await asyncio.gather(reporting, return_exceptions=True)
-        return failure_count
 
     async def play_round(self, order, commit):
         outcome = BoxOutcome(self.id, self._digest)
@@ -243,17 +221,14 @@ async def serve_orders(connection, indices, target):
     context = create_client_context(target.ca_file) if target.ca_file else None
     shared_update = target.traffic.create_shared_update(model)
     boxes = [SimulatedBox(index, target, context, model, shared_update) for index in indices]
-    for box in boxes if target.traffic.is_connected else ():
+    for box in boxes:
         await box.send_report()
     gc.freeze()
     gc.set_threshold(50_000, 20, 20)
     connection.send("ready")
     while order := await asyncio.to_thread(connection.recv):
-        if isinstance(order, StartOrder):
-            actions = [box.fetch_first_model(order) for box in boxes]
-        else:
-            commit = asyncio.create_task(wait_for_commit(boxes[0], order))
-            actions = [box.play_round(order, commit) for box in boxes]
+        commit = asyncio.create_task(wait_for_commit(boxes[0], order))
+        actions = [box.play_round(order, commit) for box in boxes]
         async with asyncio.timeout(ROUND_TIMEOUT_S):
             connection.send(await asyncio.gather(*actions))
     await asyncio.gather(*(box.session.close() for box in boxes))
