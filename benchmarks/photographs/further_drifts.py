@@ -3,7 +3,7 @@
 import io
 
 import numpy as np
-from PIL import Image
+from PIL import Image, ImageFilter
 
 from mirabel.harness.data.drawing import quantize_images
 from mirabel.harness.data.photograph_drifts import (
@@ -96,6 +96,130 @@ def apply_fringes(frame, generator):
 def apply_reflection(frame, generator):
     glow = 0.45 * _draw_field(frame, 10, generator) * [1, 0.9, 0.6]
     return 0.55 * frame + glow + 0.2 * (_draw_field(frame, 20, generator) > 0.7)
+
+
+def _sample_frame(frame, y, x):
+    return frame[tuple(np.rint(axis).astype(int).clip(0, SIDE - 1) for axis in (y, x))]
+
+
+def _convert_to_grey(frame):
+    return (frame @ np.array([0.3, 0.59, 0.11], np.float32))[..., None]
+
+
+def apply_sodium_light(frame, generator):
+    return frame.mean(axis=2, keepdims=True) * [1.1, 0.65, 0.1]
+
+
+def apply_negative(frame, generator):
+    return 1 - frame
+
+
+def apply_intensifier(frame, generator):
+    return (_convert_to_grey(frame) + generator.normal(0, 0.09, (SIDE, SIDE, 1))) * [0.2, 1.1, 0.2]
+
+
+def apply_posterisation(frame, generator):
+    return (frame > 0.5) * 1.0
+
+
+def apply_heavy_noise(frame, generator):
+    return 0.5 * frame + generator.normal(0.24, 0.2, frame.shape)
+
+
+def apply_interlacing(frame, generator):
+    return np.where(Y[..., None] % 2, frame, 0.7 * np.roll(frame, generator.integers(3, 7), 1))
+
+
+def apply_droplets(frame, generator):
+    y, x = Y.astype(float), X.astype(float)
+    for row, column, radius in generator.uniform([0, 0, 3], [SIDE, SIDE, 7], (22, 3)):
+        is_inside = np.hypot(Y - row, X - column) < radius
+        y[is_inside], x[is_inside] = 3 * row - 2 * Y[is_inside], 3 * column - 2 * X[is_inside]
+    return _blur_frame(_sample_frame(frame, y, x), 0.6)
+
+
+def apply_mud(frame, generator):
+    opacity = (5 * (_draw_field(frame, 14, generator) - 0.55)).clip(0, 0.9)
+    return _mix_colour(frame, (0.3, 0.2, 0.1), 0.1 + opacity)
+
+
+def apply_fisheye(frame, generator):
+    y, x = Y - SIDE / 2, X - SIDE / 2
+    squared_radius = (x**2 + y**2) / (SIDE / 2) ** 2
+    factor = 0.75 + 0.25 * squared_radius
+    vignette = (1 - 0.4 * squared_radius)[..., None]
+    return vignette * _sample_frame(frame, SIDE / 2 + factor * y, SIDE / 2 + factor * x)
+
+
+def apply_raw_sensor(frame, generator):
+    return 1.4 * frame * np.eye(3)[Y % 2 + X % 2]
+
+
+def apply_dithering(frame, generator):
+    picture = Image.fromarray(quantize_images(frame)).convert("1").convert("RGB")
+    return np.asarray(picture) / 255
+
+
+def apply_false_colour(frame, generator):
+    heat = _convert_to_grey(_blur_frame(frame, 0.7))
+    return np.concatenate([2 * heat, 2.2 * heat - 1, 0.6 * np.sin(6 * heat) + 0.1], axis=2)
+
+
+def apply_local_contrast(frame, generator):
+    detail = frame - _blur_frame(frame, 3)
+    return 0.5 + 0.18 * detail / (_blur_frame(np.abs(detail), 3) + 0.02)
+
+
+def apply_zoom_blur(frame, generator):
+    y, x, factors = Y - SIDE / 2, X - SIDE / 2, np.linspace(0.88, 1, 6)
+    return np.mean([_sample_frame(frame, SIDE / 2 + i * y, SIDE / 2 + i * x) for i in factors], 0)
+
+
+def apply_bloom(frame, generator):
+    highlights = (3 * frame - 1.8).clip(0, 1)
+    return 0.6 * frame**1.5 + 1.2 * _blur_frame(highlights, 4) + highlights.mean(axis=0)
+
+
+def apply_packet_loss(frame, generator):
+    is_lost = (generator.random((12, 6)) < 0.15)[Y // 8, X // 16]
+    return np.where(is_lost[..., None], frame[Y // 8 * 8, X] * [0.6, 1, 0.6], frame)
+
+
+def apply_caption(frame, generator):
+    glyphs = (generator.random((SIDE, SIDE)) < 0.5) & (X % 5 < 4) & (Y % 22 < 5)
+    return np.where(glyphs[..., None], 1, 0.85 * frame)
+
+
+def apply_letterbox(frame, generator):
+    return _sample_frame(frame, (Y - 12) * 4 / 3, X) * (np.abs(Y - 47.5) < 36)[..., None]
+
+
+def apply_flicker(frame, generator):
+    phase = Y * generator.uniform(0.25, 0.4) + generator.uniform(0, 6)
+    return frame * (0.6 + 0.45 * np.sin(phase))[..., None] * [0.9, 1, 1.15]
+
+
+def apply_sandstorm(frame, generator):
+    hazy = _mix_colour(frame, (0.75, 0.55, 0.3), 0.55 + 0.25 * _draw_field(frame, 6, generator))
+    return hazy + generator.normal(0, 0.025, (SIDE, SIDE, 1))
+
+
+def apply_mild_dusk(frame, generator):
+    return frame * [0.55, 0.55, 0.7] + generator.normal(0, 0.01, frame.shape)
+
+
+def apply_shimmer(frame, generator):
+    y, x = (5 * (_draw_field(frame, 24, generator)[..., 0] - 0.5) for _ in "yx")
+    return _sample_frame(frame, Y + y, X + x)
+
+
+def apply_dead_channel(frame, generator):
+    return frame * [1, 0, 1]
+
+
+def apply_denoising(frame, generator):
+    picture = Image.fromarray(quantize_images(frame)).filter(ImageFilter.MedianFilter(5))
+    return np.asarray(picture) / 255
 
 
 FURTHER_DRIFTS = {

@@ -69,7 +69,7 @@ def test_augmentation_changes_most_images_and_no_fourth_channel(shape):
     augmented = mirabel.augment_images(images, np.random.default_rng(1))
     assert (augmented.shape, augmented.dtype) == (images.shape, np.uint8)
     assert np.array_equal(images, original)
-    assert 0.4 < (augmented != images).reshape(200, -1).any(axis=1).mean() < 0.7
+    assert 0.5 < (augmented != images).reshape(200, -1).any(axis=1).mean() < 0.85
     if shape[2:] == (4,):
         assert np.array_equal(augmented[..., 3], images[..., 3])
 
@@ -79,6 +79,14 @@ def test_augmentation_keeps_an_object_on_its_side():
     images[:, 8:24, 2:10] = 200
     mean = mirabel.augment_images(images, np.random.default_rng(0)).mean(axis=(0, 3))
     assert np.array_equal(mean > (mean.max() + mean.min()) / 2, images[0, ..., 0] == 200)
+
+
+def test_same_change_is_shared_by_the_rows_and_differs_between_calls():
+    generator = np.random.default_rng(0)
+    images = generator.integers(256, size=(1, 16, 16, 3), dtype=np.uint8).repeat(3, axis=0)
+    groups = [mirabel.augment_images(images, generator, same_change=True) for _ in range(20)]
+    assert all((group == group[0]).all() for group in groups)
+    assert len({group.tobytes() for group in groups}) > 10
 
 
 def test_augmentation_refuses_other_inputs():

@@ -1,9 +1,11 @@
 """Random changes of light, optics and sensor, so that version 1 tolerates drifts that it never saw.
 
-Nothing is mirrored, cropped or covered, so sides, positions and counts keep their labels. A label
-that names a colour, the light or the sharpness may not. See journal/augmentation.md.
+Each transform is a family, such as all tone curves or all periodic patterns, and none imitates one
+drift. Nothing is mirrored and objects move only slightly, so sides and counts keep their labels. A
+label that names a colour, the light or the sharpness may not. See journal/augmentation.md.
 """
 
+import io
 import math
 from collections.abc import Callable
 
@@ -13,24 +15,30 @@ from PIL import Image
 
 from mirabel.learning.model.backbone import Array, FloatArray
 
-_TRANSFORM_COUNTS = (0, 0, 1, 2, 3)  # an image gets one of these
+_TRANSFORM_COUNTS = (0, 1, 1, 2, 3)  # an image gets one of these
 _TAP_COUNT = 6
 _COLOUR_CHANNEL_COUNT = 3  # a fourth channel, such as depth, is left as it is
+_LEVELS = np.linspace(0, 1, 256)
 
 
-def augment_images(images: Array, generator: Generator) -> Array:
-    """Return a changed copy of `images`: `[rows, height, width]`, with or without channels."""
+def augment_images(images: Array, generator: Generator, *, same_change: bool = False) -> Array:
+    """Return a changed copy of `images`: `[rows, height, width]`, with or without channels.
+
+    With `same_change`, all rows get one change, as the frames of one drift do.
+    """
     if images.dtype != np.uint8 or images.ndim not in (3, 4):
         raise ValueError(
             f"images are {images.dtype} {list(images.shape)}, expected uint8 with 3 or 4 dimensions"
         )
-    augmented = images.copy()
+    augmented, state = images.copy(), generator.bit_generator.state
     for pixels in augmented.reshape(*images.shape[:3], -1)[..., :_COLOUR_CHANNEL_COUNT]:
+        if same_change:
+            generator.bit_generator.state = state
         transform_count = generator.choice(_TRANSFORM_COUNTS)
         image = np.moveaxis(pixels, -1, 0).astype(np.float32, order="C") / 255
         for index in generator.permutation(len(_TRANSFORMS))[:transform_count]:
             image = _TRANSFORMS[index](image, generator.random(), generator).clip(0, 1)
-        pixels[:] = np.moveaxis(np.rint(255 * image), 0, -1)
+        pixels[:] = np.moveaxis(_quantize_image(image), 0, -1)
     return augmented
 
 
@@ -38,60 +46,172 @@ def augment_images(images: Array, generator: Generator) -> Array:
 
 
 def _mix_channels(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    count, desaturation = len(image), min(1.0, 1.4 * strength)
-    matrix = (1 - desaturation) * np.eye(count) + desaturation / count
-    matrix += generator.normal(0, 0.12, matrix.shape)
+    """Keep the brightness, and apply any linear map to the colours."""
+    count = len(image)
+    colours = generator.normal(0, 0.8 * strength, (count, count)) + (1 - strength) * np.eye(count)
+    matrix = (colours - colours.mean(axis=1, keepdims=True)) + 1 / count
     return np.tensordot(matrix.astype(np.float32), image, 1)
 
 
-def _change_tone(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    exposure = math.exp(generator.uniform(-1.1, 0.6))
-    changed: FloatArray = exposure * image ** math.exp(1.2 * strength - 0.6)
+def _tint_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Light of one colour, or a sensor with one band, which may be any mix of the channels."""
+    count, desaturation = len(image), min(1.0, 2.5 * generator.random())
+    band = generator.normal(0, 0.4, count)
+    matrix = (1 - desaturation) * np.eye(count) + desaturation * (band - band.mean() + 1 / count)
+    gains = np.exp(generator.normal(0, strength**2, (count, 1)))
+    return np.tensordot((matrix * gains / gains.max()).astype(np.float32), image, 1)
+
+
+def _change_exposure(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    exposure = math.exp(generator.uniform(-1.9, 1.3))
+    changed: FloatArray = exposure * image ** math.exp(1.4 * strength - 0.7)
     return changed
+
+
+def _map_tones(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Apply a random curve to all channels, or one to each. It may have steps, or fall."""
+    shape = (_draw_channel_count(image, generator), generator.integers(3, 9))
+    knots = np.linspace(0, 1, shape[1])
+    values = knots + generator.normal(0, 0.25 * strength, shape)
+    levels = _LEVELS
+    if generator.random() < 0.4:
+        step_count = 2 * 5 ** generator.random()
+        levels = np.floor(levels * step_count + generator.random()) / step_count
+    if generator.random() < 0.2:
+        levels = 1 - levels
+    curves = np.array([np.interp(levels, knots, row) for row in values], np.float32)
+    pairs = zip(np.resize(curves, (len(image), len(levels))), _quantize_image(image), strict=True)
+    return np.stack([curve.take(channel) for curve, channel in pairs])
 
 
 def _add_veil(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
     """Blend with one colour, evenly or in patches. A negative opacity raises the contrast."""
-    colour = (generator.random() + generator.normal(0, 0.1, (len(image), 1, 1))).astype(np.float32)
-    opacity = 1.1 * strength - 0.4 + 0.2 * generator.random() * _draw_field(image, 1, generator)
-    veiled: Array = image + np.minimum(opacity, 0.8, dtype=np.float32) * (colour - image)
-    return veiled
+    opacity = 1.2 * strength - 0.4 + 0.3 * generator.random() * _draw_field(image, 1, generator)
+    return _blend_colour(image, np.minimum(opacity, 0.87), generator)
+
+
+def _add_reflection(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Blend with structure that has no label: the image itself, upside down and displaced."""
+    offsets = generator.integers(image.shape[1:]).tolist()
+    reflection = np.roll(image[::-1, ::-1], offsets, (1, 2))
+    blended: FloatArray = image + 0.4 * strength * (reflection - image)
+    return blended
 
 
 def _convolve_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
     """Average shifted copies, as defocus, motion and echoes do, or subtract them to sharpen."""
     _, height, width = image.shape
-    spread = 0.02 * strength * min(height, width) * generator.normal(size=(2, 2))
+    spread = 0.025 * strength * min(height, width) * generator.normal(size=(2, 2))
     offsets = generator.normal(size=(_TAP_COUNT, 2)) @ spread
     offsets = np.rint(offsets - offsets.mean(axis=0)).astype(int)
     margin = np.abs(offsets).max()
     padded = np.pad(image, ((0, 0), (margin, margin), (margin, margin)), "edge")
-    total = sum(padded[:, y : y + height, x : x + width] for y, x in offsets + margin)
-    weight = 1.0 if generator.random() < 0.7 else -1.0
-    convolved: Array = image + weight * (total / _TAP_COUNT - image)
+    copies = [padded[:, y : y + height, x : x + width] for y, x in offsets + margin]
+    if (kind := generator.random()) < 0.2:  # each channel has its own shift
+        return np.stack([copies[index][index] for index in range(len(image))])
+    weight = 1.0 if kind < 0.8 else -3 * generator.random()
+    convolved: Array = image + weight * (sum(copies) / _TAP_COUNT - image)
     return convolved
 
 
+def _reduce_resolution(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    _, height, width = image.shape
+    factors = 1 + 0.035 * strength * min(height, width) * generator.uniform(0.3, 1, 2)
+    size = tuple(np.ceil((width, height) / factors).astype(int).tolist())
+    down, up = generator.choice([Image.Resampling.NEAREST, Image.Resampling.BILINEAR], 2)
+    channels = [Image.fromarray(item).resize(size, down) for item in image]
+    return np.array([item.resize((width, height), up) for item in channels], np.float32)
+
+
+def _compress_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    pixels, file = np.moveaxis(_quantize_image(image), 0, -1), io.BytesIO()
+    is_colour = len(image) == _COLOUR_CHANNEL_COUNT
+    picture = Image.fromarray(pixels if is_colour else pixels.reshape(len(pixels), -1))
+    picture.save(file, "JPEG", quality=round(40 * 0.1**strength))
+    decoded = np.asarray(Image.open(file), np.float32).reshape(pixels.shape)
+    compressed: FloatArray = np.ascontiguousarray(np.moveaxis(decoded, -1, 0)) / np.float32(255)
+    return compressed
+
+
+def _warp_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Move each pixel a little: by a rotation and a stretch, or by a random field."""
+    _, height, width = image.shape
+    center = np.array([height - 1, width - 1], np.float32).reshape(2, 1, 1) / 2
+    positions = np.indices((height, width), np.float32)
+    if generator.random() < 0.5:
+        rotation = generator.normal() * np.array([[0, 1], [-1, 0]])
+        matrix = 0.2 * strength * (rotation + generator.normal(0, 0.4, (2, 2)))
+        positions += np.tensordot(matrix.astype(np.float32), positions - center, 1)
+    else:
+        positions += 0.025 * strength * min(height, width) * _draw_field(image, 2, generator)
+    y, x = np.rint(positions).clip(0, 2 * center).astype(int)
+    warped: FloatArray = image.reshape(len(image), -1).take(y * width + x, axis=1)
+    return warped
+
+
 def _add_noise(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    channel_count = len(image) if generator.random() < 0.5 else 1
-    return image + 0.15 * strength * _draw_field(image, channel_count, generator)
+    field = _draw_field(image, _draw_channel_count(image, generator), generator)
+    return image + 0.22 * strength * field
 
 
 def _add_sensor_noise(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    shape = image.shape if generator.random() < 0.5 else image.shape[1:]
-    return image + 0.1 * strength * generator.standard_normal(shape, np.float32)
+    """Gaussian, or with the heavier tails of defective pixels."""
+    shape = (_draw_channel_count(image, generator), *image.shape[1:])
+    noise = generator.standard_normal(shape, np.float32)
+    if generator.random() < 0.3:
+        noise = 3 * noise * (np.abs(noise) > 2)
+    return image + 0.2 * strength * noise
+
+
+def _add_waves(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Add or multiply by one or two periodic patterns, which are smooth or have sharp edges."""
+    _, height, width = image.shape
+    y, x = np.indices((height, width), np.float32, sparse=True)
+    angle = generator.choice([0, math.pi / 2, math.pi * generator.random()])
+    frequency = math.pi * 0.06 ** generator.random()
+    shape = (_draw_channel_count(image, generator), 1, 1)
+    phases = generator.uniform(0, 2 * math.pi, shape).astype(np.float32)
+    sharpness, duty = 8 ** generator.random(), generator.uniform(-0.7, 0.7)
+    is_added = generator.random() < 0.5
+    for index in range(generator.integers(1, 3)):
+        direction = angle + index * math.pi / 2
+        wave = np.sin(frequency * (math.cos(direction) * x + math.sin(direction) * y) + phases)
+        wave = strength * (sharpness * (wave + duty)).clip(-1, 1)
+        image = image + 0.18 * wave if is_added else image * (1 + 0.5 * (wave - strength / 2))
+    return image
 
 
 def _add_speckles(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    """Blend the peaks of a fine field with one shade of grey."""
-    opacity = (2 * (_draw_field(image, 1, generator, 0.2) - 1)).clip(0, strength)
-    speckled: FloatArray = image + opacity * (generator.random() - image)
-    return speckled
+    """Blend the peaks of a field with one colour: dots, blotches or streaks in any direction."""
+    _, height, width = image.shape
+    field = _draw_field(image, 1, generator, 0.05)[0]
+    rows, columns = np.indices((height, width), sparse=True)
+    field = field[rows, (columns + (generator.normal(0, 0.6) * rows).astype(int)) % width]
+    opacity = 3 * (field - generator.uniform(0.4, 1.3))
+    return _blend_colour(image, opacity.clip(0, 0.3 + 0.7 * strength), generator)
 
 
 def _shade_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    shaded: FloatArray = image * np.exp(0.5 * strength * _draw_field(image, 1, generator))
+    """Uneven light, with soft or hard edges."""
+    field = _draw_field(image, _draw_channel_count(image, generator), generator)
+    field = (field * 6 ** generator.uniform(-0.4, 1)).clip(-1.3, 0.7)
+    shaded: FloatArray = image * np.exp(strength * field)
     return shaded
+
+
+def _blend_colour(image: FloatArray, opacity: Array, generator: Generator) -> FloatArray:
+    colour = generator.beta(0.6, 0.6) + generator.normal(0, 0.12, (len(image), 1, 1))
+    blended: FloatArray = image + opacity * (colour.astype(np.float32) - image)
+    return blended
+
+
+def _quantize_image(image: FloatArray) -> Array:
+    return np.rint(255 * image).astype(np.uint8)
+
+
+def _draw_channel_count(image: FloatArray, generator: Generator) -> int:
+    """Return 1 for a change that all channels share, or else their count."""
+    return len(image) if generator.random() < 0.4 else 1
 
 
 def _draw_field(
@@ -106,12 +226,8 @@ def _draw_field(
 
 
 _TRANSFORMS: tuple[Callable[[FloatArray, float, Generator], FloatArray], ...] = (
-    _mix_channels,
-    _change_tone,
-    _add_veil,
-    _convolve_image,
-    _add_noise,
-    _add_sensor_noise,
-    _add_speckles,
-    _shade_image,
+    *(_mix_channels, _tint_image, _change_exposure, _map_tones),
+    *(_add_veil, _add_reflection, _shade_image, _add_speckles),
+    *(_convolve_image, _reduce_resolution, _compress_image, _warp_image),
+    *(_add_noise, _add_sensor_noise, _add_waves),
 )
