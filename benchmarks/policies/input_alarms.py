@@ -1,7 +1,7 @@
 """Measure the alarm on inputs: its delay for each drift, and its false alarms. No model runs.
 
     pip install av
-    python benchmarks/policies/input_alarms.py photographs.npz CLIP...
+    python -m benchmarks.policies.input_alarms photographs.npz CLIP...
 
 A mosaic camera sends 8 distinct scenes a second. Its class mix changes every two minutes, down to
 one class, and for one period in five its bus is parked. Each clip gives five views: the whole
@@ -16,7 +16,9 @@ import av
 import numpy as np
 from PIL import Image
 
-from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_photograph_drift
+from benchmarks.photographs.further_drifts import FURTHER_DRIFTS
+from mirabel.harness.data.drawing import quantize_images
+from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS
 from mirabel.harness.data.sources import MosaicSource, Part
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.variants.input_matching import InputMatcher
@@ -75,14 +77,17 @@ def read_views(path: Path) -> list[np.ndarray]:
 
 
 def measure_drifts(
-    reference: bytes, cameras: list[np.ndarray], generator: np.random.Generator
+    reference: bytes, cameras: list[np.ndarray], drifts: dict, generator: np.random.Generator
 ) -> None:
-    for name in PHOTOGRAPH_DRIFTS:
+    for name, apply_drift in drifts.items():
         delays_s = []
         for frames in cameras:
-            drifted = apply_photograph_drift(name, 1.0, frames[-6 * TICK_FRAME_COUNT :], generator)
-            clean = split_ticks(frames[: 6 * TICK_FRAME_COUNT])
-            alarms = list_alarms(reference, clean + split_ticks(drifted))[len(clean) :]
+            # A short clip continues backwards.
+            frames = np.resize([*frames, *frames[::-1]], (10 * TICK_FRAME_COUNT, *frames.shape[1:]))
+            clean, later = np.split(frames, [6 * TICK_FRAME_COUNT])
+            drifted = [apply_drift(item / np.float32(255), generator).clip(0, 1) for item in later]
+            ticks = split_ticks(clean) + split_ticks(quantize_images(np.array(drifted)))
+            alarms = list_alarms(reference, ticks)[6:]
             delays_s += [TICK_S * (alarms.argmax() + 1)] * bool(alarms.any())
         longest = f", within {max(delays_s)} s" if delays_s else ""
         print(f"    {name}: {len(delays_s)} of {len(cameras)} cameras{longest}")
@@ -98,7 +103,7 @@ def measure_mosaics(path: Path, camera_count: int, hours: float, seed: int) -> N
         alarm_count += count_onsets(list_alarms(reference, day))
         cameras.append(frames[: 12 * TICK_FRAME_COUNT])
     print(f"mosaics: {alarm_count} false alarms in {hours:g} hours of {camera_count} cameras")
-    measure_drifts(reference, cameras[:8], generator)
+    measure_drifts(reference, cameras[:8], PHOTOGRAPH_DRIFTS | FURTHER_DRIFTS, generator)
 
 
 def measure_clips(paths: list[Path], seed: int) -> None:
@@ -114,7 +119,7 @@ def measure_clips(paths: list[Path], seed: int) -> None:
             f"video, with {len(halves)} views in the gate: {alarmed_count} of {len(views)} views "
             f"alarm in {minutes:.0f} minutes"
         )
-    measure_drifts(reference, views, generator)
+    measure_drifts(reference, views, PHOTOGRAPH_DRIFTS, generator)
 
 
 def main() -> None:

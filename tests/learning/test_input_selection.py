@@ -11,6 +11,7 @@ from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.camera_monitor import CameraMonitor
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
 from mirabel.learning.variants.late_labels import LabelRows
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.signatures import describe_frames, encode_signature
 from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
 
@@ -180,15 +181,47 @@ def test_drift_below_the_alarm_of_a_fixed_view_does_not_become_its_history():
     assert box.selector.requested_variant == 1
 
 
-@pytest.mark.parametrize(("trains_scales", "expected_count"), [(False, 4), (True, 36)])
-def test_steady_camera_of_a_whole_model_is_analysed_rarely(trains_scales, expected_count):
+@pytest.mark.parametrize(("trains_scales", "expected_count"), [(False, 0), (True, 60)])
+def test_normal_camera_of_a_whole_model_is_not_analysed(trains_scales, expected_count):
     box = create_unlabelled_box()
     box.start_version(0, trains_scales=trains_scales)
-    box.run(10, [])
-    monitor = box.selector.inputs.cameras[0].monitor
+    monitor = box.selector.inputs.open_camera(0).monitor
     monitor.add_frames = Mock(wraps=monitor.add_frames)
-    box.run(36, [])
-    assert monitor.add_frames.call_count == pytest.approx(expected_count, abs=4)
+    box.run(60, [])
+    assert (monitor.add_frames.call_count, monitor.find_fault(box.now_s)) == (expected_count, None)
+
+
+@pytest.mark.parametrize("fault", ["frozen", "blank"])
+def test_fault_of_a_camera_that_was_never_analysed_shows_within_15_s(fault):
+    box = create_unlabelled_box()
+    box.run(30, [])
+    frames = draw_frames(box.generator, DAY, 1).repeat(8, axis=0) * (fault == "frozen")
+    for time_s in range(30, 45):
+        box.selector.observe_frames(0, time_s + np.arange(8) / 8, frames)
+    assert box.selector.inputs.cameras[0].monitor.find_fault(45) == fault
+
+
+@pytest.mark.parametrize("cause", ["new_variant", "labels", "timeout"])
+def test_steady_camera_is_analysed_once_something_else_suggests_a_drift(cause):
+    box = create_unlabelled_box()
+    box.run(30, [])
+    assert box.selector.inputs.cameras[0].view is None
+    if cause == "new_variant":
+        box.start_version(0, variants=(create_offer(1, brightness=NIGHT),))
+    elif cause == "timeout":
+        box.now_s += 600
+    else:
+        box.tasks = (0,) * 16
+    box.run(3, [0.9])
+    assert box.selector.inputs.cameras[0].view is not None
+
+
+def test_frames_from_before_the_gate_s_reference_raise_an_alarm_when_it_arrives():
+    selector, generator = VariantSelector(2), np.random.default_rng(0)
+    selector.observe_frames(0, np.arange(16) / 8, draw_frames(generator, NIGHT, 16))
+    selector.start_model(Box().offer, 0, 2.0)
+    selector.review_choice(2.0)
+    assert selector.has_drift
 
 
 @pytest.mark.parametrize(("error_rate", "is_alarmed"), [(0.1, False), (0.6, True)])

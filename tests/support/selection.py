@@ -7,7 +7,11 @@ from mirabel.learning.exchange.variants import ModelPointer, VariantPointer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.selection import VariantSelector
-from mirabel.learning.variants.signatures import create_reference, describe_frames, encode_signature
+from mirabel.learning.variants.signatures import (
+    create_input_reference,
+    describe_frames,
+    encode_signature,
+)
 from mirabel.learning.variants.trials import TrialResult, TrialRows, TrialScore, compute_z_score
 
 DAY, NIGHT, FOG = 120, 60, 180  # mean brightness; that of a scene varies by 3
@@ -28,7 +32,7 @@ def create_signature(brightness, seed=0, count=16):
     return encode_signature(draw_statistics(brightness, count, seed).mean(axis=0))
 
 
-REFERENCE = create_reference(draw_statistics(DAY, 512))
+REFERENCE = create_input_reference(draw_frames(np.random.default_rng(0), DAY, 512))
 
 
 def create_offer(variant, contributor_count=10, task_indices=(0,), brightness=None):

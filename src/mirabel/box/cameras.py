@@ -51,6 +51,8 @@ class CameraTable:
         values = np.frombuffer(self._memory, model.input_dtype)
         self._frames = values.reshape(_CAMERA_COUNT, size, *model.spec.input_shape)
         self._frame_times_s = _allocate_words(_CAMERA_COUNT * size).cast("d")
+        self._times_s = np.asarray(self._frame_times_s).reshape(_CAMERA_COUNT, size)
+        self._slots = np.arange(2 * size) % size
         self._write_counts = _allocate_words(_CAMERA_COUNT).cast("q")
         self._request_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
         self._failure_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
@@ -127,12 +129,12 @@ class CameraTable:
         size, count = self._ring_size, self._write_counts[camera]
         start = max(self._read_counts[camera], count - size)
         self._read_counts[camera], step = count, max(math.ceil((count - start) / count_max), 1)
-        indices = np.arange(count - 1, start - 1, -step)[::-1]
-        times_s = np.asarray(self._frame_times_s)[camera * size + indices % size]
-        frames = self._frames[camera, indices % size]
+        start += (count - 1 - start) % step  # so that the newest is taken
+        slots = self._slots[start % size : start % size + max(count - start, 0) : step]
+        times_s, frames = self._times_s[camera].take(slots), self._frames[camera].take(slots, 0)
         # The server may have overwritten the oldest meanwhile, and may be writing the next.
-        first = int(indices.searchsorted(self._write_counts[camera] - size, "right"))
-        return times_s[first:], frames[first:]
+        first = (self._write_counts[camera] - size - start) // step + 1
+        return (times_s[first:], frames[first:]) if first > 0 else (times_s, frames)
 
     def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> Array:
         """Return the new frames of each (camera, onset) since that onset, oldest first."""

@@ -15,11 +15,7 @@ from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import NO_LABEL
-from mirabel.learning.variants.signatures import (
-    REFERENCE_FRAME_COUNT,
-    create_reference,
-    describe_frames,
-)
+from mirabel.learning.variants.signatures import REFERENCE_FRAME_COUNT, create_input_reference
 from mirabel.learning.variants.trials import compute_z_score
 
 # Bounds the time that the gate adds to a commit. The standard error is at most 1.1 points.
@@ -67,7 +63,7 @@ class ValidationGate:
     def _input_reference(self) -> bytes:
         step = max(len(self._inputs) // REFERENCE_FRAME_COUNT, 1)
         inputs = self._inputs[::step]
-        return create_reference(describe_frames(inputs).statistics) if len(inputs) else b""
+        return create_input_reference(inputs) if len(inputs) else b""
 
     def _describe_inputs(self, reference: GateReference) -> GateReference:
         inputs, trains_scales = self._input_reference, self._model.trains_scales

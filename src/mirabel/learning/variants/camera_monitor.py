@@ -7,13 +7,17 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.variants.levels import LEVEL_FRAME_COUNT, measure_levels
 from mirabel.learning.variants.signatures import (
     SCENE_DISTANCE,
+    THUMBNAIL_SIZE,
     WINDOW_SCENE_COUNT,
     SignatureSpace,
     compute_noise,
     describe_frames,
     estimate_variance,
+    measure_distance,
+    remove_gradients,
 )
 
 Fault = Literal["absent", "corrupt", "blank", "frozen"]
@@ -26,13 +30,18 @@ _FAILURE_GAP_MAX_S = 4.0  # valid frames for this long end a series of invalid o
 _CONTRAST_MIN = 1.5 / 255  # of a thumbnail of integers; sensor noise alone has less
 # Thumbnails differ by these fractions of their contrast in two scenes, and if anything moves.
 _SCENE_DIFFERENCE_MIN, _MOTION_DIFFERENCE_MIN = 0.25, 0.05
+# A fixed view's thumbnails, scaled to a length of one, have at most the first variance. With
+# vibration they have the second, and most of it lies in a few directions.
+_FIXED_VARIANCE_MAX, _VIBRATION_VARIANCE_MAX = 0.1, 0.4
+_VIBRATION_SHARE_MIN, _VIBRATION_RANK = 0.75, 3
 _STILL_INTERVAL_S = 1.0  # a view that does not change still adds one scene in this time
 _SCENE_COUNT_MIN = 6
-# Frames are steady if their mean and deviation move by under this fraction of the deviation.
-_STEADY_CHANGE_MAX, _STEADY_INTERVAL_S = 0.15, 9.0
+# A squared distance of levels: the first term, plus the second over the count of frames.
+_GATE_LEVEL_TOLERANCE, _OWN_LEVEL_TOLERANCE = (5.5, 16.0), (1.5, 30.0)
 _CHANGE_DISTANCE_MIN = 14.0  # between two parts of the window, in standard errors
 # A camera alternates between conditions once this many more windows had two of them than one.
 _MIXED_WINDOW_COUNT_MIN, _MIXED_WINDOW_COUNT_MAX = 1.5, 4.0
+_NORMAL_PROJECTION_MAX = 2.5  # of a normal scene's position, on the direction of a drift
 
 
 class View(NamedTuple):
@@ -43,6 +52,8 @@ class View(NamedTuple):
     noise: float  # as in `compute_noise`
     start_s: float
     has_motion: bool
+    layout: Array  # the mean thumbnail, with a length of one
+    is_fixed: bool  # the scenes differ only by vibration or a few moving objects
 
 
 class CameraMonitor:
@@ -55,8 +66,10 @@ class CameraMonitor:
         self._new_scene_count, self._mixed_window_count = 0, 0.0
         self._requested_at_s, self._gap_s = -math.inf, 0.0
         self._sampled_at_s = self._failed_at_s = -math.inf
-        self._checksum: int | None = None
-        self._levels = (0.0, 0.0)  # of the frames that were added last
+        self._checksum: int | None = None  # these two are of the last frame
+        self._has_contrast = False
+        self._levels: Array | None = None  # of the frames that were added last
+        self._analysed_at_s = math.inf  # or else the time of the first frames
         # When each of these began, or infinity.
         self._failing_since_s = self._blank_since_s = self._frozen_since_s = math.inf
 
@@ -76,18 +89,29 @@ class CameraMonitor:
             self._failed_at_s = failed_at_s
             self._failing_since_s = min(self._failing_since_s, failed_at_s)
 
-    def is_steady(self, times_s: Array, frames: Array) -> bool:
-        """Return whether `frames` look like the last that were added, which was a short time ago.
+    def skip_steady_frames(
+        self, time_s: float, frames: Array, space: SignatureSpace | None, interval_s: float
+    ) -> bool:
+        """Return whether `frames` need no analysis, which is due every `interval_s` anyway.
 
-        This takes a tenth of the time of adding them.
+        They need none if they have the levels of the last analysed frames, or at first of the gate.
+        With no `space`, they need none unless they are frozen.
         """
-        is_due = times_s[-1] >= self._sampled_at_s + _STEADY_INTERVAL_S or len(frames) < 2
-        is_full = len(self._times_s) == WINDOW_SCENE_COUNT and self._blank_since_s == math.inf
-        if is_due or not is_full or self._mixed_window_count or self._failing_since_s < math.inf:
+        self._analysed_at_s = min(self._analysed_at_s, time_s)
+        if (
+            time_s >= self._analysed_at_s + interval_s
+            or 0 < len(self._times_s) < WINDOW_SCENE_COUNT
+        ):
             return False
-        (mean, deviation), (old_mean, old_deviation) = _measure_levels(frames), self._levels
-        change = max(abs(mean - old_mean), abs(deviation - old_deviation))
-        return change < _STEADY_CHANGE_MAX * old_deviation and bool((frames[0] != frames[-1]).any())
+        if self._mixed_window_count or self._blank_since_s < math.inf:
+            return False
+        # A frozen camera repeats its last frame.
+        checksum = zlib.crc32(frames[-1].tobytes())
+        is_frozen = checksum == self._checksum and time_s > self._sampled_at_s
+        if is_frozen or (space and not has_levels(frames, space, self._levels)):
+            return False
+        self._checksum, self._sampled_at_s, self._frozen_since_s = checksum, time_s, time_s
+        return True
 
     def add_frames(self, times_s: Array, frames: Array) -> Array:
         """Return the statistics of those that are new scenes."""
@@ -95,8 +119,10 @@ class CameraMonitor:
         contrast_min = 0.0 if frames.dtype.kind == "f" else _CONTRAST_MIN
         with np.errstate(all="ignore"):
             contrasts = thumbnails.std(axis=1)
-        is_usable = (contrasts > contrast_min) & np.isfinite(statistics).all(axis=1)
+            details = remove_gradients(thumbnails).std(axis=1)
+        is_usable = (details > contrast_min) & np.isfinite(statistics).all(axis=1)
         is_usable |= thumbnails.shape[1] == 1
+        self._has_contrast = bool(is_usable[-1] or contrasts[-1] > contrast_min)
         thumbnails -= thumbnails.mean(axis=1, keepdims=True)
         limits = thumbnails.shape[1] * np.square(_SCENE_DIFFERENCE_MIN * contrasts)
         rows = []
@@ -109,8 +135,8 @@ class CameraMonitor:
                 rows.append(row)
         self._drop_scenes(len(self._times_s) - WINDOW_SCENE_COUNT)
         self._new_scene_count += len(rows)
-        self._levels = _measure_levels(frames)
-        self._sampled_at_s = float(times_s[-1])
+        self._levels = np.array(measure_levels(frames))
+        self._sampled_at_s = self._analysed_at_s = float(times_s[-1])
         previous, self._checksum = self._checksum, zlib.crc32(frames[-1].tobytes())
         if previous != self._checksum or (statistics != statistics[-1]).any():
             self._frozen_since_s = self._sampled_at_s
@@ -123,9 +149,10 @@ class CameraMonitor:
         duration_min_s = 0.8 * FAULT_TIMEOUT_S
         if self._failed_at_s - self._failing_since_s >= duration_min_s:
             return "corrupt"
-        if self._sampled_at_s - self._blank_since_s >= duration_min_s:
-            return "blank"
-        return "frozen" if self._sampled_at_s - self._frozen_since_s >= duration_min_s else None
+        is_frozen = self._sampled_at_s - self._frozen_since_s >= duration_min_s
+        if is_frozen and self._has_contrast:
+            return "frozen"
+        return "blank" if self._sampled_at_s - self._blank_since_s >= duration_min_s else None
 
     def compute_view(self, space: SignatureSpace) -> View | None:
         """Return `None` if too few scenes have followed the last change, or if they are mixed."""
@@ -147,12 +174,15 @@ class CameraMonitor:
             return None
         thumbnails = np.array(self._thumbnails)
         motion = math.sqrt(np.square(thumbnails[1:] - thumbnails[:-1]).mean())
+        layout, is_fixed = _describe_layout(thumbnails)
         return View(
             statistics[start:].mean(axis=0),
             positions[start:].mean(axis=0),
-            compute_noise(positions[start:]),
+            compute_noise(positions[start:], is_fixed),
             self._times_s[0],
             motion > _MOTION_DIFFERENCE_MIN * thumbnails.std(),
+            layout,
+            is_fixed,
         )
 
     def is_mostly_normal(self, space: SignatureSpace, position: Array) -> bool:
@@ -176,17 +206,37 @@ class CameraMonitor:
             del column[: max(count, 0)]
 
 
-def _measure_levels(frames: Array) -> tuple[float, float]:
-    values = frames.ravel()[:: frames.size // 2048 | 1].astype(np.float64)
-    with np.errstate(all="ignore"):
-        mean = float(values.sum()) / len(values)
-        return mean, math.sqrt(abs(float(values @ values) / len(values) - mean * mean))
+def has_levels(frames: Array, space: SignatureSpace, expected: Array | None = None) -> bool:
+    """Return whether the last of `frames` have the levels `expected`, or else the gate's."""
+    if (levels := space.levels) is None:
+        return False
+    square, sampling = _GATE_LEVEL_TOLERANCE if expected is None else _OWN_LEVEL_TOLERANCE
+    offset = np.subtract(measure_levels(frames), levels.mean if expected is None else expected)
+    position = offset.dot(levels.whitening)
+    return bool(position.dot(position) < square + sampling / min(len(frames), LEVEL_FRAME_COUNT))
+
+
+def _describe_layout(thumbnails: Array) -> tuple[Array, bool]:
+    """Return `View.layout` and `View.is_fixed`."""
+    layouts = thumbnails / (np.linalg.norm(thumbnails, axis=1, keepdims=True) + 1e-30)
+    mean: Array = layouts.mean(axis=0)
+    variance, layout = 1 - mean @ mean, mean / (measure_distance(mean) + 1e-30)
+    if variance > _VIBRATION_VARIANCE_MAX or len(mean) < THUMBNAIL_SIZE:
+        return layout, False
+    # Varied scenes behind a constant overlay also differ little, but in many directions.
+    variances = np.linalg.svdvals(layouts - mean) ** 2 / len(layouts)
+    is_vibration = variances[:_VIBRATION_RANK].sum() > _VIBRATION_SHARE_MIN * variance
+    return layout, bool(variance < _FIXED_VARIANCE_MAX or is_vibration)
 
 
 def _has_outlier(positions: Array, count_min: int = 1) -> bool:
-    """A strong drift also spreads its scenes more widely."""
-    # The median along the direction of the farthest scene, which lies in one of two clusters.
+    """A drift also spreads its scenes more widely, so none counts if nearly all have drifted."""
     mean = positions.mean(axis=0)
+    if np.sort(positions @ mean)[len(positions) // 8] > _NORMAL_PROJECTION_MAX * measure_distance(
+        mean
+    ):
+        return False
+    # The median along the direction of the farthest scene, which lies in one of two clusters.
     axis = positions[np.square(positions - mean).sum(axis=1).argmax()] - mean
     offset = np.sort((positions - mean) @ axis)[len(positions) // 2]
     center = mean + axis * offset / (axis @ axis or 1)

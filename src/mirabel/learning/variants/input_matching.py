@@ -8,7 +8,7 @@ import numpy as np
 
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE, VariantPointer
 from mirabel.learning.model.backbone import Array
-from mirabel.learning.variants.camera_monitor import CameraMonitor, View
+from mirabel.learning.variants.camera_monitor import CameraMonitor, View, has_levels
 from mirabel.learning.variants.signatures import (
     DRIFT_DISTANCE,
     REFERENCE_FRAME_COUNT,
@@ -18,6 +18,7 @@ from mirabel.learning.variants.signatures import (
     is_same_drift,
     is_separable,
     measure_distance,
+    measure_energy_change,
 )
 
 # A drift lasts, and a variant that fits is used, down to this fraction of the alarm's distance.
@@ -28,12 +29,21 @@ _STAYING_RADIUS_FACTOR = 1.3
 _NEARER_RATIO_MAX = 0.6
 _HISTORY_VIEW_COUNT_MAX = 2000
 _NORMAL_LABEL_COUNT_MIN = 16
+# A whole model's camera is analysed this often while its levels are steady.
+_QUIET_INTERVAL_S, _SUSPECTED_INTERVAL_S = 600.0, 9.0
+_REFERENCE_TIMEOUT_S = 12.0  # a new box waits this long for the gate's, before any analysis
+# A fixed view that has kept its layout for this long has drifted if its energies double or halve.
+_LAYOUT_CORRELATION_MIN, _BASELINE_AGE_MIN_S = 0.8, 5.0
+_ENERGY_CHANGE_MIN = math.log(2)
 
 
 @dataclass(slots=True)
 class Camera:
     monitor: CameraMonitor
-    view: View | None = None  # the latest; it outlasts a fault
+    view: View | None = None  # the latest; it outlasts a fault. A normal camera may have none
+    waiting_frames: tuple[Array, Array] | None = None  # the last, with their times, until a space
+    is_due: bool = False  # for an analysis, however steady it is
+    normal_view: View | None = None  # the last that was too near to normal for any variant
     was_mixed: bool = False  # until its next view is matched
     is_drifted: bool = False
     is_unmatched: bool = False  # it has drifted, and no variant is for that
@@ -43,6 +53,8 @@ class Camera:
     matched_onset_s: float = math.nan  # of the last drift that its variant was for
     history: Array | None = None  # the mean statistics of its normal views
     history_count: int = 0
+    fixed_share: float = 0.0  # of those views, the share that were fixed
+    baseline: View | None = None  # the first normal one with the present layout, if that is fixed
     label_count: int = 0  # these two are of the view that it had before any history
     wrong_count: int = 0
     # By model: the statistics for which labels chose it. They replace a variant's signature.
@@ -82,14 +94,22 @@ class InputMatcher:
         for camera in self.cameras.values():
             camera.overrides = {key: item for key, item in camera.overrides.items() if key in kept}
         if offers != self._offers:
+            # Levels may miss a drift that a new variant is for.
+            if {x.signature for x in offers} - {x.signature for x in self._offers} - {b""}:
+                for camera in self.cameras.values():
+                    camera.is_due = True
             self._offers = offers
             self._locate_offers()
 
-    def add_frames(self, camera: Camera, times_s: Array, frames: Array) -> None:
+    def add_frames(
+        self, camera: Camera, times_s: Array, frames: Array, is_suspected: bool = False
+    ) -> None:
+        """`is_suspected` means that a variant or the labels suggest a drift."""
         # A whole model waits for labels anyway, and is small beside the cost of the statistics.
-        is_settled = self.follows_drifts and camera.view is not None and not camera.is_unmatched
-        if is_settled and camera.monitor.is_steady(times_s, frames):
+        camera.waiting_frames = None
+        if self.follows_drifts and self._skip_frames(camera, times_s, frames, is_suspected):
             return
+        camera.is_due = False
         scenes = camera.monitor.add_frames(times_s, frames)
         if self.space is None:
             self._first_scenes += list(scenes)
@@ -100,13 +120,17 @@ class InputMatcher:
             if camera.monitor.is_mixed:  # only labels can choose its model
                 camera.view, camera.was_mixed = None, True
                 camera.is_unmatched = camera.is_confirmed = False
-            elif view and not camera.is_drifted:
-                _extend_history(camera, view, self.space)
+            elif view:
+                _update_baseline(camera, view)
+                if not camera.is_drifted:
+                    _extend_history(camera, view, self.space)
 
     def match_camera(self, camera: Camera, current: int) -> int:
         """Return the model for `camera`, which `current` answers now, and update its flags."""
         if (view := camera.view) is None or (space := self.space) is None:
             return current
+        if view is camera.normal_view and current == STABLE and not camera.overrides:
+            return STABLE
         was_mixed, camera.was_mixed = camera.was_mixed, False
         if current != STABLE and was_mixed and _measure_drift(view, view.position) > 1:
             camera.overrides[current] = view.statistics
@@ -116,9 +140,13 @@ class InputMatcher:
         positions = self.positions | overrides
         history = 0.0 if camera.history is None else space.locate_statistics(camera.history)
         drift = min(_measure_drift(view, view.position - normal) for normal in (0.0, history))
+        change = _measure_baseline_change(camera, view)
+        drift = max(drift, change)
         if STABLE in positions and _is_in_range(view, positions.pop(STABLE)):
             drift = 0.0
         self._track_drift(camera, view, drift > (_HOLDING_FRACTION if camera.is_drifted else 1))
+        is_normal = current == STABLE and drift <= _HOLDING_FRACTION and not camera.overrides
+        camera.normal_view = view if is_normal else None
         distances = {key: measure_distance(view.position, item) for key, item in positions.items()}
         matches = [
             key
@@ -149,9 +177,17 @@ class InputMatcher:
                 camera.matched_onset_s = camera.onset_s
             elif not is_matched:
                 match = current if is_deeper or ratio < _NEARER_RATIO_MAX else STABLE
+        # One scene may be far from the gate's by its content, as where a bus has parked.
+        is_comparable = not view.is_fixed or camera.fixed_share > 0.5 or change > 1
         is_alarming = self.has_gate_reference and view.has_motion
+        is_alarming &= is_comparable or (camera.is_unmatched and camera.history is not None)
         camera.is_unmatched = camera.is_drifted and not is_matched and is_alarming
         return match
+
+    def are_ordinary(self, frames: Array) -> bool:
+        """Return whether `frames` have the gate's levels, in a fleet that knows of no drift."""
+        is_quiet = self.follows_drifts and not self.positions
+        return is_quiet and self.space is not None and has_levels(frames, self.space)
 
     def judge_first_view(
         self, camera: Camera, statistics: Array, is_wrong: Array, error_rate_max: float
@@ -188,6 +224,24 @@ class InputMatcher:
         overrides = (space.locate_statistics(camera.overrides[key]) for key in keys)
         return any(_is_in_range(view, position) for position in overrides)
 
+    def _skip_frames(
+        self, camera: Camera, times_s: Array, frames: Array, is_suspected: bool
+    ) -> bool:
+        space, monitor, interval_s = self.space, camera.monitor, _QUIET_INTERVAL_S
+        if camera.is_unmatched or camera.is_due or (space is None and self._first_scenes):
+            return False
+        if is_suspected or camera.is_drifted:
+            interval_s = 0.0 if camera.view is None else _SUSPECTED_INTERVAL_S
+        elif space is None:
+            interval_s = _REFERENCE_TIMEOUT_S
+        if not monitor.skip_steady_frames(float(times_s[-1]), frames, space, interval_s):
+            return False
+        if space is None:
+            camera.waiting_frames = (times_s, frames)
+        elif camera.view is None and camera.history is None:  # it has been like the gate
+            camera.history, camera.history_count, camera.fixed_share = space.mean, 1, 1.0
+        return True
+
     def _track_drift(self, camera: Camera, view: View, is_drifted: bool) -> None:
         previous = camera.drift_position
         if is_drifted and (previous is None or not _is_in_range(view, previous)):
@@ -200,6 +254,8 @@ class InputMatcher:
             self._locate_offers()
             for camera in self.cameras.values():
                 camera.view, camera.drift_position = camera.monitor.compute_view(self.space), None
+                if (waiting := camera.waiting_frames) is not None:
+                    self.add_frames(camera, *waiting)
 
     def _locate_offers(self) -> None:
         self.positions = {
@@ -222,6 +278,22 @@ def _extend_history(camera: Camera, view: View, space: SignatureSpace) -> None:
     if _measure_drift(view, view.position) < 1 and change < _HOLDING_FRACTION:
         camera.history_count = min(camera.history_count + 1, _HISTORY_VIEW_COUNT_MAX)
         camera.history = old + (view.statistics - old) / camera.history_count
+        camera.fixed_share += (view.is_fixed - camera.fixed_share) / camera.history_count
+
+
+def _update_baseline(camera: Camera, view: View) -> None:
+    """Keep the view of this layout that is nearest to the gate's, so that dawn is no drift."""
+    if (old := camera.baseline) is None or view.layout @ old.layout < _LAYOUT_CORRELATION_MIN:
+        camera.baseline = view if view.is_fixed else None
+    elif measure_distance(view.position) < measure_distance(old.position) - 1:
+        camera.baseline = view._replace(start_s=old.start_s)
+
+
+def _measure_baseline_change(camera: Camera, view: View) -> float:
+    """As `_measure_drift`, for a fixed view against its earlier self. Content cancels out there."""
+    if (old := camera.baseline) is None or view.start_s < old.start_s + _BASELINE_AGE_MIN_S:
+        return 0.0
+    return measure_energy_change(view.statistics, old.statistics) / _ENERGY_CHANGE_MIN
 
 
 def _measure_drift(view: View, offset: Array) -> float:

@@ -214,7 +214,9 @@ class VariantSelector:
     def observe_frames(self, camera: int, times_s: Array, frames: Array) -> None:
         """Open a named camera with `inputs.open_camera` first."""
         entry = self._cameras.get(camera) or self.inputs.open_camera(camera)
-        self.inputs.add_frames(entry, times_s, frames)
+        tasks = self.task_indices.union(self.alarms.list_labelled_tasks())
+        is_suspected = bool(tasks and tasks & self._list_camera_tasks(camera))
+        self.inputs.add_frames(entry, times_s, frames, is_suspected)
 
     def observe_labels(self, examples: Examples, now_s: float) -> None:
         # Many labels that show few errors are of no drift, ended or not.
@@ -223,7 +225,8 @@ class VariantSelector:
             and examples.is_wrong.mean() < _CORRECT_ERROR_RATE_MAX
         )
         new_cameras = [key for key, x in self._cameras.items() if x.view and x.history is None]
-        if is_correct and not self._late.drifts and not new_cameras:
+        is_quiet = not (self._late.drifts or new_cameras)
+        if is_quiet and (is_correct or self.inputs.are_ordinary(examples.inputs)):
             self._late.count_labels(0, len(examples), now_s)
         elif space := self.inputs.label_space:
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
@@ -310,6 +313,10 @@ class VariantSelector:
 
     def _review_inputs(self, now_s: float) -> None:
         """Move each camera to the model that its inputs match. A box serves one variant."""
+        is_idle = not (self._alarmed_cameras or self.waiting_cameras or self._has_new_input_alarm)
+        is_normal = all(item.view is item.normal_view for item in self._cameras.values())
+        if is_idle and is_normal and self.variant == STABLE:
+            return
         models = {key: self.get_camera_model(key) for key in self._cameras}
         matches = {
             key: self.inputs.match_camera(camera, models[key])

@@ -1,7 +1,8 @@
 """Signatures: a few pixel statistics that tell viewing conditions apart, with no label or model.
 
-A frame's statistics are its colour, its energy at four scales and its coarse layout. A signature
-is their mean over several scenes. Distances are in standard deviations of the gate's frames.
+A frame's statistics are its colour, its energy at four scales, its coarse layout and, unless it is
+small, its texture. A signature is their mean over several scenes. Distances are in standard
+deviations of the gate's frames.
 """
 
 import functools
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.variants.levels import measure_levels
 
 WINDOW_SCENE_COUNT = 16
 # The mean of varied scenes has drifted at this distance. Class mixes alone move it by up to 3.
@@ -23,12 +25,15 @@ SCENE_DISTANCE = 11.0  # as `DRIFT_DISTANCE`, for one scene or a view that hardl
 _VARIED_VARIANCE = 0.42  # of varied scenes, as a fraction of the variance of the gate's frames
 # Two signatures are of one drift within the first distance, or this fraction of its magnitude.
 _RADIUS_MIN, _RADIUS_FRACTION = 4.4, 0.17
-_COLOUR_STATISTIC_COUNT = 35
+_COLOUR_STATISTIC_COUNTS = (35, 55)  # without and with texture
+_ENERGY_COUNT = 8  # of each channel
 _DISTANCE_RATIO_MAX = 0.7  # to the other signature, over that to the normal frames
 _RIDGE, _VARIANCE_MIN = 0.01, 1e-5
 _LINE_COUNT, _THUMBNAIL_SIDE, _LAYOUT_SIDE = 24, 8, 3
+THUMBNAIL_SIZE = _THUMBNAIL_SIDE**2  # or less, if a frame has fewer rows or columns
 _OPPONENT_CHANNELS = np.array([[1, 1, 1], [1.5, -1.5, 0], [0.75, 0.75, -1.5]], np.float32) / 3
 _CHANNEL_COUNT_MAX = 4
+_TEXTURE_SIDE_MIN = 64  # a smaller frame has too few values for higher moments
 _BATCH_BYTES_MAX = 4 << 20
 
 
@@ -74,15 +79,47 @@ def _describe_batch(frames: Array) -> FrameFeatures:
     if frames.dtype.kind == "f":  # their range is unknown
         floor = 0.01 * brightness.std(axis=(1, 2))[:, None] + 1e-12
     parts = [4 * means, 4 * (_pool_cells(brightness, _LAYOUT_SIDE)[:, 1:] - means[:, :1])]
+    has_texture, shapes = min(height, width) >= _TEXTURE_SIDE_MIN, []
     for lines in (rows, columns):
         length = lines.shape[2]
         for lag in (1, 2, 4, max(length // 8, 7)):
             if 2 * lag < length:
                 curvature = lines[:, :, 2 * lag :] + lines[:, :, : -2 * lag]
                 curvature -= 2 * lines[:, :, lag:-lag]
+                if has_texture:
+                    shapes.append(_describe_distribution(curvature[:, 0], floor))
                 parts.append(np.log(np.abs(curvature, out=curvature).mean(axis=(2, 3)) + floor))
+    if has_texture:
+        parts += [*np.mean(np.split(np.array(shapes), 2), axis=0)]  # over both directions
+        parts.append(_describe_distribution(brightness - means[:, :1, None], floor))
+        parts += _describe_directions(frames, mixing[0], (brightness, columns[:, 0]), floor)
     statistics = np.concatenate(parts, axis=1, dtype=np.float64)
     return FrameFeatures(statistics, _pool_cells(brightness, _THUMBNAIL_SIDE))
+
+
+def _describe_distribution(values: Array, floor: Array | float) -> Array:
+    """Return `[frames, 3]`: the weight of its tails, that of its peak at zero, and its skew."""
+    values = values.reshape(len(values), -1)
+    magnitudes, size = np.abs(values), values.shape[1]
+    mean = magnitudes.mean(axis=1, keepdims=True) + floor
+    deviation = np.sqrt(np.vecdot(values, values)[:, None] / size) + floor
+    root = np.square(np.sqrt(magnitudes).mean(axis=1, keepdims=True)) + floor
+    skew = np.vecdot(values, magnitudes)[:, None] / size / np.square(deviation)
+    return np.concatenate([np.log(deviation / mean), np.log(root / mean), skew], axis=1)
+
+
+def _describe_directions(
+    frames: Array, weights: Array, all_lines: tuple[Array, Array], floor: Array | float
+) -> list[Array]:
+    """Return the energy of straight edges along each axis, and of oblique ones at three scales."""
+    energies = [np.abs(np.diff(lines.mean(axis=2))).mean(axis=1) for lines in all_lines]
+    height = frames.shape[1]
+    tops = np.arange(0, height - 4, height // _LINE_COUNT)
+    upper = frames[:, tops].astype(np.float32) @ weights
+    for lag in (1, 2, 4):
+        slopes = frames[:, tops + lag].astype(np.float32) @ weights - upper
+        energies.append(np.abs(slopes[..., lag:] - slopes[..., :-lag]).mean(axis=(1, 2)))
+    return [np.log(energy[:, None] + floor) for energy in energies]
 
 
 def _pool_cells(images: Array, side: int) -> Array:
@@ -97,6 +134,21 @@ def _create_pooling(size: int, side: int) -> Array:
     is_member = np.arange(size) * side // size == np.arange(side)[:, None]
     pooling: Array = (is_member / is_member.sum(axis=1, keepdims=True)).astype(np.float32)
     return pooling
+
+
+def remove_gradients(thumbnails: Array) -> Array:
+    """Subtract each image's best quadratic surface, which is all that a covered lens shows."""
+    return (
+        thumbnails @ _create_detrending() if thumbnails.shape[1] == THUMBNAIL_SIZE else thumbnails
+    )
+
+
+@functools.cache
+def _create_detrending() -> Array:
+    y, x = np.indices((_THUMBNAIL_SIDE, _THUMBNAIL_SIDE)).reshape(2, -1)
+    surfaces = np.stack([x**0, x, y, x * y, x**2, y**2], axis=1)
+    projection: Array = np.eye(THUMBNAIL_SIZE) - surfaces @ np.linalg.pinv(surfaces)
+    return projection.astype(np.float32)
 
 
 def encode_signature(statistics: Array) -> bytes:
@@ -114,8 +166,17 @@ def create_reference(statistics: Array) -> bytes:
         return b""
     covariance = np.atleast_2d(np.cov(statistics.T))
     covariance += np.diag(_RIDGE * covariance.diagonal() + _VARIANCE_MIN)
+    # New frames lie farther out than those that the covariance was estimated from.
+    covariance /= 1 - statistics.shape[1] / len(statistics)
     whitening = np.linalg.inv(np.linalg.cholesky(covariance)).T
     return encode_signature(np.vstack([statistics.mean(axis=0), whitening]))
+
+
+def create_input_reference(frames: Array) -> bytes:
+    """Encode the reference of their statistics, that of their levels, and the latter's length."""
+    reference = create_reference(describe_frames(frames).statistics)
+    levels = create_reference(np.array([measure_levels(frame[None]) for frame in frames]))
+    return reference and reference + levels + encode_signature(np.array([len(levels)]))
 
 
 class SignatureSpace:
@@ -123,7 +184,12 @@ class SignatureSpace:
 
     def __init__(self, reference: bytes) -> None:
         self.reference = reference
+        self.levels: SignatureSpace | None = None  # for `measure_levels`
         values = decode_signature(reference)
+        if len(values) % 2:  # `create_reference` alone gives an even count
+            start = len(reference) - 4 - int(values[-1])
+            values, levels = values[: start // 4], reference[start:-4]
+            self.levels = SignatureSpace(levels) if levels else None
         rows = values.reshape(-1, math.isqrt(len(values)))
         self.mean, self.whitening = rows[0], rows[1:]
 
@@ -136,6 +202,14 @@ class SignatureSpace:
         values = decode_signature(content)
         is_valid = len(values) == len(self.mean) and np.isfinite(values).all()
         return self.locate_statistics(values) if is_valid else None
+
+
+def measure_energy_change(first: Array, second: Array) -> float:
+    """Return the RMS log ratio of the brightness's energies in two statistics of images."""
+    channel_count = 3 if len(first) in _COLOUR_STATISTIC_COUNTS else 1
+    start = channel_count + _LAYOUT_SIDE**2 - 1
+    changes = (first - second)[start::channel_count][:_ENERGY_COUNT]
+    return math.sqrt(changes @ changes / max(len(changes), 1))
 
 
 def measure_distance(first: Array, second: Array | float = 0.0) -> float:
@@ -167,15 +241,16 @@ def estimate_variance(positions: Array) -> float:
     return float(np.median(np.square(np.diff(positions, axis=0)).mean(axis=1))) / 2
 
 
-def compute_noise(positions: Array) -> float:
+def compute_noise(positions: Array, is_fixed: bool = False) -> float:
     """Return how much farther than that of a window of varied scenes their mean may stray.
 
     It is a squared distance. Scenes that resemble each other say little more than one does.
     """
     variance = estimate_variance(positions)
-    similarity = max(1 - variance / _VARIED_VARIANCE, 0.0)
+    similarity = 1.0 if is_fixed else max(1 - variance / _VARIED_VARIANCE, 0.0)
     shortage = max(1 / len(positions) - 1 / WINDOW_SCENE_COUNT, 0.0)
-    sampling = 3 * positions.shape[1] * variance * shortage
+    excess = max(variance - 1, 0.0) / WINDOW_SCENE_COUNT  # of a drift that varies by frame
+    sampling = 3 * positions.shape[1] * (variance * shortage + excess)
     return float((SCENE_DISTANCE**2 - DRIFT_DISTANCE**2) * similarity + sampling)
 
 
@@ -188,7 +263,7 @@ def group_signatures(positions: Array, noises: Array) -> list[Array]:
         seed = np.linalg.norm(rows - np.median(rows, axis=0), axis=1).argmin()
         center = rows[seed]
         # With fewer statistics, two drifts can be nearer to each other.
-        radius_min = _RADIUS_MIN * math.sqrt(len(center) / _COLOUR_STATISTIC_COUNT)
+        radius_min = _RADIUS_MIN * math.sqrt(min(len(center) / _COLOUR_STATISTIC_COUNTS[0], 1))
         for _ in range(3):
             squares = np.square(rows - center).sum(axis=1) - noises[remaining]
             is_near = squares <= max(radius_min, _RADIUS_FRACTION * measure_distance(center)) ** 2
