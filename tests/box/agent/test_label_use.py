@@ -146,7 +146,7 @@ async def test_labels_from_before_an_onset_count_once_the_drift_has_ended(
     await training_box.train()
     await asyncio.sleep(0.05)
     onsets_s = (time.monotonic(), -math.inf, -math.inf)
-    training_box.focus = TrainingFocus((20, 0, 0), onsets_s)
+    training_box.focus = TrainingFocus((20, 0, 0), onsets_s, drifted_cameras=((0, onsets_s[0]),))
     for _ in range(2):
         training_box.add_labels(0, 10)
         assert (await training_box.upload_next_round()).record.example_counts == (10, 0, 0)

@@ -30,10 +30,13 @@ from mirabel.learning.variants.trials import (
 )
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
+from mirabel.scheduling.detection import ALARM_SCORE
 
 # The agent and the trainer read the clock separately for one group of labels.
 _CLOCK_ERROR_S = 0.02
 _RESTORED_AGE_S = 600.0  # of a restored label, if there was no onset
+# This many labels from before an onset are of the drift, if they err at this share of its rate.
+_DRIFT_LABEL_COUNT_MIN, _DRIFT_ERROR_RATIO_MIN = 8, 0.75
 
 # Yields the labels of the log with their positions, from at most the given position on.
 LogReader = Callable[[int], Iterable[tuple[Examples, Array]]]
@@ -220,9 +223,24 @@ class VariantLearner:
         onsets_s = np.array((*self._focus.onsets_s, *[-math.inf] * task_count))
         is_candidate = rows["time_s"] > onsets_s[rows["task_index"]] - _CLOCK_ERROR_S
         is_candidate |= np.isin(rows["variant"], self._focus.earlier_variants)
+        is_candidate |= self._find_drift_rows(rows)
         is_candidate &= ~np.isin(rows["task_index"], self._list_excluded_tasks())
         positions: Array = rows["position"][is_candidate]
         return positions
+
+    def _find_drift_rows(self, rows: Array) -> Array:
+        """A restarted agent dates a drift that only labels show by the first label that it saw."""
+        labels, is_drift = self._learner.labels, np.zeros(len(rows), np.bool)
+        counts, wrong_counts = labels.count_by_task(len(labels))
+        scores = (
+            () if self._focus.drifted_cameras or self._focus.is_late else self._focus.drift_scores
+        )
+        for task, (score, count) in enumerate(zip(scores, counts, strict=False)):
+            is_own = (rows["task_index"] == task) & (rows["time_s"] > -math.inf)
+            if score >= ALARM_SCORE and count and is_own.sum() >= _DRIFT_LABEL_COUNT_MIN:
+                rate_min = _DRIFT_ERROR_RATIO_MIN * wrong_counts[task] / count
+                is_drift |= is_own & (rows["is_wrong"][is_own].mean() >= rate_min)
+        return is_drift
 
     def _is_weighted_by_requests(self) -> bool:
         """A drifted box's weight also depends on its steps; see `compute_score`."""
