@@ -57,7 +57,7 @@ def play_traffic(directory, server, stall_s=0.0):
 
 
 @pytest.mark.parametrize(
-    ("shard_count", "core_count", "expected_ms"), [(1, 32, 1.5), (16, 32, 2.5), (8, 2, 5)]
+    ("shard_count", "core_count", "expected_ms"), [(1, 32, 1.5), (8, 32, 2.5), (8, 2, 5)]
 )
 def test_tick_grows_with_the_shards_per_core_within_limits(shard_count, core_count, expected_ms):
     assert compute_tick_ns(shard_count, core_count) == expected_ms * 1e6

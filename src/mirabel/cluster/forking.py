@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from mirabel.box.config import BoxConfig
 from mirabel.common.processes import fork_process
@@ -33,6 +34,7 @@ class NodeForker:
         get_policy(fleet.policy, fleet.policy_overrides)
         for reply_type in (Directive, ModelPointer, Receipt):
             msgspec.json.Decoder(reply_type)
+        np.median([0.0])  # imports numpy.ma, which would take each agent 15 ms as traffic starts
 
     def fork_node(self, config: Config, run_node: Callable[[Config], None]) -> int:
         """Call `run_node(config)` in a child process, and return its pid."""

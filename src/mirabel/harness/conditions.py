@@ -86,12 +86,10 @@ class BoxConditions:
 
     def get_flood_lead_s(self, round_number: int, round_end_s: float) -> float | None:
         """Return how long before `round_end_s` a forced upload starts, or `None` if none does."""
-        generator = self._scenario.create_generator(
-            RandomStream.UPLOAD_FLOOD, self._box_index, round_number
-        )
-        fraction = generator.random()
         for event in reversed(self.events):
             if isinstance(event, UploadFlood):
+                stream = (RandomStream.UPLOAD_FLOOD, self._box_index, round_number)
+                fraction = self._scenario.create_generator(*stream).random()
                 lead_s = fraction * min(event.window_s, self._scenario.round_period_s)
                 if event.is_active(round_end_s - lead_s):
                     return lead_s

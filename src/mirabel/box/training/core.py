@@ -65,6 +65,11 @@ class TrainerCore:
         self._finished_trial: Trial | None = None
         self.job: TrainingJob | None = None
 
+    @property
+    def uses_frames(self) -> bool:
+        """Only a model that trains scales learns from unlabelled frames."""
+        return self._model is not None and self._model.trains_scales
+
     def accept_job(self, job: TrainingJob | None) -> bool:
         """Return true if the learner is new, and needs the label log from its start.
 

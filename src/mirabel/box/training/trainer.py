@@ -88,7 +88,7 @@ class Trainer:
     def run_next_step(self, now_s: float) -> float:
         """Return when to call this again."""
         cpu_start_s, job = time.process_time(), self._core.job
-        cameras = job.focus.drifted_cameras if job else ()
+        cameras = job.focus.drifted_cameras if job and self._core.uses_frames else ()
         if cameras:
             self._core.add_frames(self._shared_state.cameras.take_frames(cameras))
         wake_time_s, message, has_run_step, has_new_snapshot = self._core.run_next_step(now_s)
@@ -129,7 +129,8 @@ class Trainer:
         reader, history, wall_time_s = self._label_log, self._task_history, time.time()
         # These precede the oldest flush. Only the wall clock spans a reboot.
         end = flushes[0].end if flushes else LOG_POSITION_MAX
-        for record, positions in read_labels(reader, end, history, version):
+        records = read_labels(reader, end, history, version) if end > reader.position else ()
+        for record, positions in records:
             age_s = wall_time_s - record.wall_time_s
             age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
             self._label_time_s = max(self._label_time_s, now_s - age_s)

@@ -19,7 +19,7 @@ _SHARD_RATE_PER_S = 6_000
 # Among many boxes a wake-up finds cold caches, and costs as much as two requests. A longer tick
 # saves that time but adds to the send lag, so it grows with the shards per core. See
 # journal/load-generator.md.
-_WAKEUPS_PER_CORE_PER_S = 200
+_WAKEUPS_PER_CORE_PER_S = 100
 _TICK_NS_MIN = 1_500_000
 _TICK_NS_MAX = 5_000_000
 _PROBE_TIMEOUT_S = 1.0  # for each address of a name that has several
