@@ -31,6 +31,7 @@ from mirabel.harness.history.requests import Outcome, classify_outcomes, list_re
 
 HOG_PRIORITY, SAMPLER_PRIORITY = 40, 2
 HOG_DURATION_S = 2
+STEAL_PERIOD_S = 0.02
 BOX_ROLES = ("server", "agent", "trainer")
 ROLES = (*BOX_ROLES, "supervisor", "generator", "coordinator", "runner")
 SURGE_RATE_FRACTION = 0.9
@@ -58,6 +59,19 @@ def occupy_core(core, start_s, clock):
     sleep_until(clock, start_s)
     while clock.get_time_s() < start_s + HOG_DURATION_S:
         pass
+
+
+def steal_time(core, fraction, clock):
+    """Take `fraction` of the core at random times, as a hypervisor does."""
+    os.sched_setaffinity(0, {core})
+    raise_priority(0, HOG_PRIORITY)
+    generator = np.random.default_rng(core)
+    while True:
+        period_s = STEAL_PERIOD_S * generator.uniform(0.5, 1.5)
+        time.sleep((1 - fraction) * period_s)
+        end_s = clock.get_time_s() + fraction * period_s
+        while clock.get_time_s() < end_s:
+            pass
 
 
 def list_descendants(pid):
@@ -182,6 +196,20 @@ def print_late_requests(directory, late, counts):
         print(count_causes(directory, late), "worst seconds:", dict(seconds.most_common(6)))
 
 
+def print_recovery(counts):
+    """Print the seconds after the offered rate's largest fall, if it fell by a fifth."""
+    offered = counts.sum(axis=1)
+    ratios = offered[1:] / np.maximum(offered[:-1], 1)
+    if ratios.min() < 0.8:
+        print_seconds(counts, ratios.argmin() + 1, "the overload's end")
+
+
+def print_seconds(counts, start_s, event):
+    rows = counts[start_s:][:14]
+    percentages = 100 * rows[:, : Outcome.WRONG + 1].sum(axis=1) / rows.sum(axis=1)
+    print(f"on time by second from {event}, %:", *percentages.round(1))
+
+
 def print_rounds(events):
     manifests = {
         item.manifest.round: item.manifest for item in events.get_events(ManifestObservation)
@@ -204,6 +232,7 @@ def main():
     parser.add_argument("--scenario")
     parser.add_argument("--interval-s", type=int, default=10)
     parser.add_argument("--hog-at-s", type=int, help="take half of the cores for 2 s at this time")
+    parser.add_argument("--steal", type=float, help="take this fraction of every core throughout")
     parser.add_argument("--python", default=sys.executable, help="runs another release")
     parser.add_argument("--output-dir", type=Path, help="a new directory that keeps the results")
     arguments, run_options = parser.parse_known_args()
@@ -216,6 +245,8 @@ def main():
         tasks = [functools.partial(record_cpu_times, directory, arguments.interval_s)]
         for core in sorted(os.sched_getaffinity(0))[::2] if arguments.hog_at_s else ():
             tasks.append(functools.partial(occupy_core, core, arguments.hog_at_s))
+        for core in os.sched_getaffinity(0) if arguments.steal else ():
+            tasks.append(functools.partial(steal_time, core, arguments.steal))
         play_run([*command, "--output-dir", directory, *run_options], directory, tasks)
         output = (directory / "output.log").read_text()
         if not (directory / "summary.json").exists():
@@ -229,10 +260,9 @@ def main():
         print_rounds(read_events(directory))
         print_totals(*intervals)
         print_late_requests(directory, late, counts)
+        print_recovery(counts)
         if arguments.hog_at_s:
-            rows = counts[arguments.hog_at_s :][:14]
-            percentages = 100 * rows[:, : Outcome.WRONG + 1].sum(axis=1) / rows.sum(axis=1)
-            print("on time by second from the hog's start, %:", *percentages.round(1))
+            print_seconds(counts, arguments.hog_at_s, "the hog's start")
 
 
 if __name__ == "__main__":
