@@ -65,9 +65,12 @@ def create_scenario(arguments):
     )
 
 
-def assign_cores(scenario, cores):
+def assign_cores(scenario, cores, box_core_count):
     """Return each box's cores, and those of everything else."""
     count = scenario.box_count
+    if box_core_count > 1:
+        starts = range(0, count * box_core_count, box_core_count)
+        return [cores[start : start + box_core_count] for start in starts], cores[starts.stop :]
     if len(cores) < count + SHARED_CORE_COUNT_MIN:
         count = scenario.select_events(Drift)[0].select_boxes(scenario.box_count).stop
     if len(cores) <= count:
@@ -89,7 +92,8 @@ def prepare_setup(arguments):
     write_dataset(gate_file, spec, gate)
     cores = sorted(os.sched_getaffinity(0))
     files = (directory, arguments.weights.absolute(), gate_file)
-    return Setup(scenario, spec, *files, arguments.port, cores, *assign_cores(scenario, cores))
+    assigned_cores = assign_cores(scenario, cores, arguments.cores_per_box)
+    return Setup(scenario, spec, *files, arguments.port, cores, *assigned_cores)
 
 
 def measure_runtime_rates(setup):
@@ -130,6 +134,8 @@ def parse_arguments():
     parser.add_argument("--seed", type=int)
     parser.add_argument("--boxes", type=int)
     parser.add_argument("--jpeg", dest="jpeg_size", action="store_const", const=(320, 180))
+    parser.add_argument("--720p", dest="jpeg_size", action="store_const", const=(1280, 720))
+    parser.add_argument("--cores-per-box", type=int, default=1)
     parser.add_argument("--port", type=int, default=8400, help="coordinators use nine from here")
     parser.add_argument("--checkout", type=Path, default=fleets.CHECKOUT, help="another release")
     parser.add_argument("--init-option", action="append", default=[], help="for `mirabel init`")
