@@ -1,4 +1,4 @@
-# A metered box underestimated its CPU-bound batches (open)
+# A metered box underestimated its CPU-bound batches
 
 **Found by.** The developer of [the fix to a starved loader](bug-real-time-loader-starves.md). An independent test of that fix (a model) traced it.
 
@@ -13,10 +13,13 @@ made the plan prefer them: 15 rows, predicted at 71 ms, took 91. On one core the
 the late requests fell from 106, 71 and 35 to 24, 47 and 15, with no fewer answers in total. Nine other runs with the fix had 0 to 47.
 
 That was undone. An independent test of it (a model) showed that one-row batches, which the meter limits, then looked like a lasting
-slowdown: an idle box refused all 55 requests of 20 rows, in three runs. No single line fits both ends. The maximum of two has not been tried.
+slowdown: an idle box refused all 55 requests of 20 rows, in three runs. No single line fits both ends.
+
+**Fix.** The line takes the steeper slope, and the overhead that keeps it above the one-row measurement. So it lies above both limits,
+and a one-row batch is no slowdown. The run with rollbacks was not repeated.
 
 **A second cause.** A CPU-bound batch varies by more than the margin, and one beside a load took 112 ms instead of 43. Admission learns
 of a slowdown only afterwards: `test_no_request_is_late_in_the_first_second_of_a_slowdown` is expected to fail.
 In one of those twelve runs, the last two rollbacks were not served before the load ended. It kept no logs, and the cause is not known.
 
-**Test.** `tests/known_issues/test_metered_calibration.py` is expected to fail.
+**Test.** `tests/box/serving/test_metered_calibration.py`.

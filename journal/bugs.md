@@ -166,7 +166,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
-- [A metered box underestimated its CPU-bound batches (open)](bug-metered-calibration-mixes-limits.md)
+- [A metered box underestimated its CPU-bound batches](bug-metered-calibration-mixes-limits.md)
 - [`[nan]` among lists of classes dropped negative images](bug-missing-list-dropped-negative-images.md)
 - [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)

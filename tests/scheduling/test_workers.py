@@ -55,7 +55,7 @@ def simulate_workers(worker_count, rates_per_s, timeouts_s, drain_times_s=()):
 
 
 def compute_capacity(worker_count):
-    return worker_count / (1.15 * (ROW_S + OVERHEAD_S / 2))
+    return worker_count / (1.15 * (ROW_S + OVERHEAD_S / 3))
 
 
 @pytest.mark.parametrize("worker_count", [2, 8])

@@ -33,6 +33,7 @@ _JPEG_SEGMENT_COUNT_MAX = 256
 _JPEG_TABLE_BYTES_MAX = 8192
 _SCAN_HEADER_BYTES_MAX = 16  # with four channels
 _CACHED_HEADER_COUNT, _CACHED_HEADER_BYTES_MAX = 64, 4096
+_UNSEARCHED_BYTES_MAX, _UNSEARCHED_PIXEL_COUNT_MAX = 1 << 19, 1920 * 1080
 _XMP_SEGMENT_START = b"http://ns.adobe.com/xap/1.0/\0"
 _COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
 
@@ -58,6 +59,7 @@ class _JpegHeader:
     height: int = 0
     byte_ns: int = 0
     is_colour: bool = False
+    has_one_scan: bool = False  # libjpeg decodes no further one
     is_motion_jpeg: bool = False
     exif: bytes = b""
     xmp: bytes = b""
@@ -88,7 +90,7 @@ class EncodedImages:
 
     def add_file(self, content: bytes) -> None:
         if content.startswith(b"\xff\xd8\xff"):
-            file = _strip_jpeg(bytes(content), self._input_shape)
+            file = _strip_jpeg(bytes(content), self._input_shape, is_first=not self._files)
         elif content.startswith(_PNG_START) and len(content) >= _PNG_HEADER.size:
             file = _strip_png(memoryview(content))
         else:
@@ -113,7 +115,7 @@ class EncodedImages:
         return b"".join(rows)
 
 
-def _strip_jpeg(content: bytes, input_shape: tuple[int, ...]) -> _StrippedFile:
+def _strip_jpeg(content: bytes, input_shape: tuple[int, ...], is_first: bool) -> _StrippedFile:
     header_end = content.find(b"\xff\xda", 0, _CACHED_HEADER_BYTES_MAX) + _SCAN_HEADER_BYTES_MAX
     try:  # a camera's frames have the same header
         header = _strip_known_header(content[:header_end])
@@ -122,9 +124,17 @@ def _strip_jpeg(content: bytes, input_shape: tuple[int, ...]) -> _StrippedFile:
     scans = memoryview(content)[header.byte_count :]
     file = _StrippedFile([header.content, scans], header.width, header.height)
     file.exif, file.xmp = header.exif, header.xmp
-    # Each scan visits every block.
-    markers = jpeg_padding.list_markers(scans)
-    scan_count = 1 + markers.count(jpeg.START_OF_SCAN)
+    # A search of the scans releases the GIL, which the event loop then waits for. In one small file
+    # with a single scan, it could only find padding that costs a few milliseconds.
+    is_small = (
+        len(scans) <= _UNSEARCHED_BYTES_MAX
+        and file.width * file.height <= _UNSEARCHED_PIXEL_COUNT_MAX
+    )
+    is_simple = is_first and is_small and header.has_one_scan and content.endswith(b"\xff\xd9")
+    markers = jpeg_padding.list_markers(
+        scans[-2:] if is_simple and not header.is_motion_jpeg else scans
+    )
+    scan_count = 1 + markers.count(jpeg.START_OF_SCAN)  # each visits every block
     file.decode_ns = header.byte_ns * len(scans) + 0.5 * file.width * file.height * (1 + scan_count)
     file.decode_ns += 8 * math.prod(jpeg.compute_reduced_size(file.width, file.height, input_shape))
     # These files are decoded three times or twice, if libjpeg warns of their padding.
@@ -140,6 +150,7 @@ def _strip_jpeg(content: bytes, input_shape: tuple[int, ...]) -> _StrippedFile:
 def _strip_jpeg_header(content: bytes) -> _JpegHeader:
     view, header = memoryview(content), _JpegHeader()
     parts: list[bytes | memoryview] = [view[:2]]
+    baseline_channel_count = b""
     segments = itertools.islice(jpeg.generate_segments(view), _JPEG_SEGMENT_COUNT_MAX)
     for marker, start, end in segments:
         data = view[start + jpeg.SEGMENT_HEADER_BYTES : end]
@@ -160,6 +171,7 @@ def _strip_jpeg_header(content: bytes) -> _JpegHeader:
                 )
             header.height, header.width = int.from_bytes(data[1:3]), int.from_bytes(data[3:5])
             header.byte_ns = 10 if marker in jpeg.BASELINE_FRAMES else 40
+            baseline_channel_count = bytes(data[5:6]) if marker in jpeg.BASELINE_FRAMES else b""
             header.is_colour = bytes(data[:6:5]) == b"\x08\x03"  # its bits and channels
         elif marker == jpeg.APP1 and bytes(data[:6]) == b"Exif\0\0":
             header.exif = header.exif or bytes(data)
@@ -169,6 +181,7 @@ def _strip_jpeg_header(content: bytes) -> _JpegHeader:
         raise InputError("the image has too many segments or tables")
     if end > min(len(content), start + _SCAN_HEADER_BYTES_MAX):
         raise InputError("the JPEG's header is truncated or damaged")
+    header.has_one_scan = bool(data) and data[:1] == baseline_channel_count
     header.content, header.byte_count = b"".join([*parts, view[start:end]]), end
     return header
 

@@ -59,15 +59,29 @@ class LatencyModel:
 
 
 def calibrate_latency(
-    measure_batch: Callable[[int], float], deadline_s: float, batch_rows_max: int
+    measure_batch: Callable[[int], float],
+    deadline_s: float,
+    batch_rows_max: int,
+    read_cpu_time: Callable[[], float] = lambda: 0.0,
 ) -> LatencyModel:
-    """Fit the line to `measure_batch(row_count)`, which runs a batch and returns its duration."""
+    """Fit the line to `measure_batch(row_count)`, which runs a batch and returns its duration.
+
+    A metered batch takes the longer of two lines, the meter's and the CPU's. Given `read_cpu_time`,
+    the result has the steeper slope, and so lies above both.
+    """
+
+    def measure_times(row_count: int) -> tuple[float, float]:
+        cpu_before_s = read_cpu_time()
+        return measure_batch(row_count), read_cpu_time() - cpu_before_s
+
     row_counts: list[int] = []
     durations_s: list[float] = []
     row_count = 1
     while True:
         row_counts.append(row_count)
-        durations_s.append(min(measure_batch(row_count) for _ in range(_CALIBRATION_REPEAT_COUNT)))
+        times_s = [measure_times(row_count) for _ in range(_CALIBRATION_REPEAT_COUNT)]
+        duration_s, cpu_s = map(min, zip(*times_s, strict=True))
+        durations_s.append(duration_s)
         if row_count == batch_rows_max or durations_s[-1] > deadline_s:
             break
         if row_count > 1 and durations_s[-1] > _CALIBRATION_BATCH_S:
@@ -78,7 +92,7 @@ def calibrate_latency(
     # Noise can flatten the slope, and a slope of zero would admit any number of rows.
     row_s = max(
         statistics.linear_regression(row_counts, durations_s).slope,
-        0.05 * durations_s[-1] / row_counts[-1],
+        max(0.05 * duration_s, min(cpu_s, duration_s)) / row_count,
     )
     residuals_s = (s - row_s * count for count, s in zip(row_counts, durations_s, strict=True))
     return LatencyModel(max(0.0, *residuals_s), row_s)

@@ -6,12 +6,20 @@ import math
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.plan import Batch, Plan, R
 
+# A worker also waits for the event loop between two batches, so longer ones pay.
+_FULL_FACTOR = 1.6
+
 
 class ParallelPlan(Plan[R]):
     def __init__(self, latency: LatencyModel, batch_rows_max: int, running: list[Batch[R]]) -> None:
         """The caller keeps `running` current."""
         super().__init__(latency, batch_rows_max)
         self._running = running
+
+    def limit_duration(self, duration_s: float) -> None:
+        super().limit_duration(duration_s)
+        if duration_s == math.inf:
+            self._full_s *= _FULL_FACTOR
 
     def find_batch(
         self, row_count: int, start_s: float, work_s: float, joining_s: float = 0.0

@@ -318,8 +318,10 @@ class _Server:
         Return an error message if the model cannot meet the deadline.
         """
         get_cpu_slowdown()  # or the first request would wait for this measurement
+        row_count_max = self._serving.batch_rows_max
+        read_cpu_time = time.thread_time if self._device.is_metered else lambda: 0.0
         fits = [
-            calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
+            calibrate_latency(measure_batch, self._deadline_s, row_count_max, read_cpu_time)
             for _ in range(1 if self._device.is_metered else _NATIVE_CALIBRATION_COUNT)
         ]
         latency = min(fits, key=lambda fit: fit.overhead_s)

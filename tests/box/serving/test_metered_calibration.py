@@ -1,4 +1,4 @@
-"""A metered device should be calibrated by the limit of its large batches: the meter or the CPU."""
+"""A metered device is calibrated by the limit of its large batches: the meter or the CPU."""
 
 import json
 import threading
@@ -7,12 +7,10 @@ import time
 import pytest
 
 from mirabel.box.serving import device
-from tests.support.known_issues import mark_known_issue
 from tests.support.serving import run_server_process
 from tests.support.waiting import wait_until
 
 
-@mark_known_issue("one line is fitted to the meter at one row and the CPU at four")
 def test_calibration_follows_the_cpu_only_while_it_is_slower_than_the_meter(tmp_path, monkeypatch):
     """The meter takes 8.6 ms for one row and 17.1 ms for four. The CPU's clock is mocked."""
     compute_batch, thread = device.compute_batch, threading.local()
@@ -36,3 +34,4 @@ def test_calibration_follows_the_cpu_only_while_it_is_slower_than_the_meter(tmp_
         lines = server.read_log().splitlines()
     fits = [json.loads(line) for line in lines if "device_calibrated" in line]
     assert [fit["row_ms"] for fit in fits] == pytest.approx([2.86, 4.5, 4, 2.86], abs=0.01)
+    assert all(fit["overhead_ms"] + fit["row_ms"] > 8.5 for fit in fits)  # the meter's one row
