@@ -31,7 +31,8 @@ distorted, since a box could otherwise aim at its drift's frames alone. Above 40
 | --- | --- |
 | Over twice the median effect, the weight falls with the cube of the excess | A clipped update would keep twice an honest influence in every round. It needs an excess for its norm too, so a box with many more labels is not taken for it |
 | Clip to 1.5 times the largest other effect | A bias hidden in an honest update cost 3.3 points in a surge and 6.9 without. A reversed founder of three left 64 and 39% wrong in the small model's first rounds |
-| **Clip to 0.1 to 1.9 times that, by its cosine with the others** | 1.9 and 0.4 points; 11 and 1%. Founders' effects have cosines of 0.4 to 0.8, where their parameters' are far lower |
+| Clip to 0.1 to 1.9 times that, by its cosine with the others | The reversed founder left 11 and 1%. But four healthy boxes with few labels erred 25.2% for 24.2% (means of six seeds): boxes with different class mixes oppose each other, and that is what balances the average |
+| **The same, but never below the median effect for its weight** | The healthy boxes erred 24.2%, as with no bound. Single runs differ by about a point |
 
 ## The checkpoints that this replaced
 

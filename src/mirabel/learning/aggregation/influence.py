@@ -58,15 +58,16 @@ def compute_shard_factors(
         return factors if factors @ weights else np.ones(len(sums))
     changes, effects = changes[is_compared], effects[is_compared]
     rates = effects / np.array([weights, [*map(np.linalg.norm, sums)]])[:, is_compared]
-    ratios = (rates / np.quantile(rates, 0.5, axis=1, method="lower", keepdims=True)).min(axis=0)
-    limits = np.minimum(_MEDIAN_RATIO_MAX / ratios, 1) ** 3
+    ratios = rates / np.quantile(rates, 0.5, axis=1, method="lower", keepdims=True)
+    limits = np.minimum(_MEDIAN_RATIO_MAX / ratios.min(axis=0), 1) ** 3
     if count >= PUBLIC_CONTRIBUTOR_COUNT_MIN:  # one of a pair may have all the labels
         is_other = ~np.eye(count, dtype=bool)
         cosines = (changes @ changes.T / np.outer(effects, effects))[is_other].reshape(count, -1)
         agreements = np.quantile(cosines, 0.5, axis=1, method="higher")
         others = (is_other * limits * effects).max(axis=1)
-        limits = np.minimum(
-            limits, np.interp(agreements, _COSINES, _EFFECT_RATIOS) * others / effects
-        )
+        allowed = np.interp(agreements, _COSINES, _EFFECT_RATIOS) * others / effects
+        # Boxes with different class mixes oppose each other too, so a usual effect is kept.
+        kept = np.minimum(_MEDIAN_RATIO_MAX / ratios[0], 1) ** 2 / ratios[0]
+        limits = np.minimum(limits, np.maximum(allowed, kept))
     factors[is_compared] = limits
     return factors
