@@ -239,9 +239,18 @@ def test_round_stops_waiting_for_uploads_that_stall():
     assert measure_close_delay_s(b=ScheduledUploads([math.inf] * 50, stall_s=5)) == approximate(7)
 
 
-def test_early_round_waits_one_grace_period_even_after_a_failure():
-    uploads = ScheduledUploads([9] * 50, variant=1, worker_failure_s=-1, backlog_s=ALWAYS)
-    assert measure_close_delay_s(b=uploads, is_early=True) == approximate(2)
+@pytest.mark.parametrize(
+    ("times_s", "expected_s"),
+    [
+        pytest.param([-1] * 32 + [9] * 268, 2, id="32 updates"),
+        pytest.param([-1] * 5 + [9] * 5, 2, id="half of the weight"),
+        pytest.param(np.linspace(4, 30.8, 269), 7.1, id="it waits for the first 32"),
+        pytest.param([60] * 50, 10, id="none comes"),
+    ],
+)
+def test_early_round_waits_only_for_enough_updates_even_after_a_failure(times_s, expected_s):
+    uploads = ScheduledUploads(times_s, variant=1, worker_failure_s=-1, backlog_s=ALWAYS)
+    assert measure_close_delay_s(b=uploads, is_early=True) == approximate(expected_s)
 
 
 def test_round_with_two_slow_uploads_closes_within_15_s_of_its_end():

@@ -52,6 +52,7 @@ class RandomStream(enum.IntEnum):
     LINK_RESETS = 7
     CHAOS = 8
     MOVING_CLASS_MIX = 9
+    INVITATIONS = 10
 
 
 class ComputeSettings(ComputeCosts, frozen=True):

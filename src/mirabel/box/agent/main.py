@@ -120,6 +120,7 @@ class Agent:
         while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
             self._selector.observe_labels(examples, now_s)
         self._review_choice(now_s)
+        self._uploader.observe_labels()
         self._channel.send_job(job := self._machine.get_job())
         self._reviewer.review_labels(job, now_s)
         self._count_traffic()
@@ -154,6 +155,7 @@ class Agent:
             hang_age_s=state.get_hang_age_s(),
             refuses_label_ids=state.has_refused_label_ids(),
             announced_round=self._uploader.get_announced_round(),
+            candidacy=self._machine.invitation.candidacy,
         )
 
     def _accept_directive(self, directive: Directive) -> bool:

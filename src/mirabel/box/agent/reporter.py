@@ -30,7 +30,7 @@ REPORT_BYTES = 1000
 # A refused credential stays refused until an operator acts.
 REFUSAL_INTERVAL_COUNT = 6
 # These need no report of their own. Nearly the whole fleet gets `early_round` at the same time.
-_DEFERRED_RESULTS = (None, "uploaded", "early_round")
+_DEFERRED_RESULTS = (None, "uploaded", "early_round", "not_invited")
 
 
 class Reporter:
@@ -62,6 +62,7 @@ class Reporter:
         self._failures = FailureLog("report")
         self._failed_time_s = -math.inf
         self._reported_round = 0  # `upload_round` of the last report
+        self._announced_round: int | None = 0  # of the last report
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
 
@@ -75,6 +76,9 @@ class Reporter:
             report.upload_round != self._reported_round
             and report.upload_result not in _DEFERRED_RESULTS
         )
+        # Each round has another cohort, whose members the closer must know.
+        is_sampled = report.candidacy is not None and report.candidacy.probability < 1
+        has_new_result |= is_sampled and report.announced_round != self._announced_round
         if self._planner.is_report_due(demand, has_new_result) or needs_directive:
             self._submit_demand(demand)
 
@@ -122,7 +126,7 @@ class Reporter:
         client = self._context.client
         report = self._live_counts.attach_counts(self._create_report(self._demand))
         report = self._witnesses.attach_witness(report)
-        self._reported_round = report.upload_round
+        self._reported_round, self._announced_round = report.upload_round, report.announced_round
         try:
             directive = await client.send_report(report)
         except UnavailableError as error:

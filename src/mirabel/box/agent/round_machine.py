@@ -18,13 +18,18 @@ is in two counted updates.
 """
 
 import math
+import random
+from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
+from mirabel.box.agent.invitation import Invitation
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
 from mirabel.common.files import Bytes
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.scheduling.cohorts import compute_group
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import (
     EARLY_ROUND_FRACTION,
@@ -132,6 +137,7 @@ class RoundMachine:
         used_labels: UsedLabels = _NO_LABELS,
         stored_used_labels: UsedLabels = _NO_LABELS,
         update_bytes: int = 0,
+        draw_fraction: Callable[[], float] = random.random,
     ) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent.
 
@@ -140,6 +146,8 @@ class RoundMachine:
         self._round_period_s = round_period_s
         self._models = models
         self._planner = UploadPlanner(round_period_s)
+        self.invitation = Invitation(round_period_s, draw_fraction)
+        self._log_end_position = 0
         self.used_labels = used_labels
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
         self._pending_used_labels = stored_used_labels
@@ -179,14 +187,19 @@ class RoundMachine:
     def get_announced_round(self, log_end_position: int) -> int:
         """Return the round that the box expects to send an update for, or 0."""
         if self._phase is _Phase.TRAINING:
-            will_upload = (
-                log_end_position > self.used_labels.position and not self._models.is_on_canary
-            )
+            will_upload = self._has_labels(log_end_position) and self.invitation.is_invited
             # A result, such as `trainer_late`, means that the upload was due and had no update.
             is_late = self.last_result.round == self.key.round
             is_late |= self._heard_time_s > self._end_time_s
             return self.key.round if will_upload and not is_late else 0
         return 0 if self._phase is _Phase.FINISHED else self.key.round
+
+    def observe_labels(self, counts: Sequence[int], log_end_position: int, now_s: float) -> None:
+        """Call this before each report. `counts` are by task, and since the boot."""
+        self._log_end_position = log_end_position
+        if self._directive is not None:
+            self.invitation.observe_labels(counts, self._directive.guidance, now_s)
+            self._review_invitation(self._directive, now_s)
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
@@ -209,6 +222,7 @@ class RoundMachine:
             self._recovery_time_min_s = now_s + min(CHECKPOINT_TIMEOUT_S, directive.remaining_s / 2)
         effects = [] if key == self.key else self._start_round(key)
         self._directive, self._heard_time_s, self._end_time_s = directive, now_s, end_time_s
+        self._review_invitation(directive, now_s)
         if directive.lacks_update and self._phase is _Phase.ACCEPTED:
             self._phase = _Phase.SUSPENDED
         return effects + self.handle_timer(now_s)
@@ -303,7 +317,24 @@ class RoundMachine:
             self.used_labels,
         )
 
+    def _has_labels(self, log_end_position: int) -> bool:
+        return log_end_position > self.used_labels.position and not self._models.is_on_canary
+
+    def _review_invitation(self, directive: Directive, now_s: float) -> None:
+        if self._phase is _Phase.TRAINING:
+            selector, has_labels = self._models.selector, self._has_labels(self._log_end_position)
+            focus = selector.get_focus()
+            is_alarmed = focus.is_alarmed or (selector.has_drift and selector.variant == STABLE)
+            group = compute_group(selector.variant, is_alarmed, has_labels)
+            self.invitation.review_candidacy(
+                group if has_labels or focus.drifted_cameras else None,
+                has_labels,
+                directive.guidance,
+                self._end_time_s - now_s,
+            )
+
     def _record_counted(self) -> None:
+        self.invitation.record_counted()
         if self._pending_used_labels.position >= self.used_labels.position:
             self.used_labels = self._pending_used_labels
 
@@ -322,6 +353,7 @@ class RoundMachine:
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
         self._checkpoint, self._recovery = None, _Recovery.UNTRIED
         self._was_accepted = False
+        self.invitation.start_round()
         return effects
 
     def _keep_checkpoint(self, checkpoint: Checkpoint, now_s: float, *, completed: bool) -> None:
@@ -340,7 +372,8 @@ class RoundMachine:
         is_usable = checkpoint and (
             checkpoint.header.is_alarmed or not selector.get_focus().is_alarmed
         )
-        if checkpoint and is_usable and not self._is_awaiting_verdict():
+        is_invited = self.invitation.is_invited
+        if checkpoint and is_usable and is_invited and not self._is_awaiting_verdict():
             return self._take_checkpoint(checkpoint)
         start_time_s = self._end_time_s - self._plan_upload(directive).start_lead_s
         if now_s < (due_time_s := max(start_time_s, self._recovery_time_min_s)):
@@ -348,6 +381,8 @@ class RoundMachine:
             return []
         if self._models.is_on_canary:
             return self._record_result(self.key.round, "canary")
+        if not is_invited:
+            return self._record_result(self.key.round, "not_invited")
         if (job := self.get_job()) is None:
             code = "unreachable" if self._has_base() else "model_not_downloaded"
             return self._record_result(self.key.round, code)
@@ -369,6 +404,7 @@ class RoundMachine:
         if is_early and not self._models.selector.has_drift:
             return self._record_result(self.key.round, "early_round")
         self._phase = _Phase.STORING
+        payload = self.invitation.submit_update(payload)
         return [StoreUpdate(self.key, payload, header.next_used_labels)]
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
@@ -399,13 +435,16 @@ class RoundMachine:
         directive = self._directive
         if directive is None or directive.frozen or self._phase is not _Phase.TRAINING:
             return None
+        if not self.invitation.is_invited:
+            return None
         return self._end_time_s - self._plan_upload(directive).stop_lead_s
 
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
         duration_s = max(self._end_time_s - self._start_time_s, 0.0)
         expected_bytes = 0 if directive.model.trains_scales else self._expected_update_bytes
+        gate_s = 0.0 if self._models.selector.has_drift else directive.guidance.stable_lead_s
         return self._planner.plan_upload(
-            directive.upload_lead_s,
+            directive.upload_lead_s + gate_s,
             max(self._update_bytes, expected_bytes),
             self.is_urgent,
             duration_s,

@@ -85,6 +85,10 @@ class Uploader:
     def get_announced_round(self) -> int:
         return self.machine.get_announced_round(pack_position(self._get_log_end()))
 
+    def observe_labels(self) -> None:
+        counts, log_end = tuple(self._context.shared_state.labelled), self._get_log_end()
+        self.machine.observe_labels(counts, pack_position(log_end), time.monotonic())
+
     def accept_directive(self, directive: Directive) -> None:
         now_s = time.monotonic()
         if directive.round != self.machine.key.round:

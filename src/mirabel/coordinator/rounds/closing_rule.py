@@ -1,13 +1,13 @@
 """When a round closes. Only the number of counted updates and the commit's delay depend on it.
 
 A round closes at its end, unless expected updates are missing. It then waits while uploads
-progress, for at most `get_wait_limit_s`. If nearly all have arrived, or the round is early, it
-waits one grace period at most. See journal/close-and-receipt.md.
+progress, for at most `get_wait_limit_s`. If nearly all have arrived, or enough for an early round,
+it waits one grace period at most. See journal/close-and-receipt.md.
 """
 
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
@@ -28,6 +28,10 @@ FAILOVER_DURATION_S = 15.0
 # For this long after a failure, an upload may be a box's second transfer, and so is no straggler.
 RESEND_DURATION_S = 45.0
 STALL_TIMEOUT_MIN_S = 1.0
+# An early round has enough if each group has this many updates, or half of its weight. A model of
+# fewer loses more accuracy than a wait of up to `EARLY_WAIT_MAX_S` does.
+EARLY_UPDATE_COUNT_MIN = 32
+EARLY_WAIT_MAX_S = 10.0
 # Boxes claim their own weights, so one counts for at most this multiple of its group's median.
 WEIGHT_RATIO_MAX = 50.0
 
@@ -72,6 +76,13 @@ def compute_missing_fraction(
     return max(fractions)
 
 
+def has_enough_for_early_round(progress: RoundProgress, missing_ids: Collection[str]) -> bool:
+    expected = progress.expected
+    held_counts = Counter(item.group for key, item in expected.items() if key not in missing_ids)
+    scarce = {k: v for k, v in expected.items() if held_counts[v.group] < EARLY_UPDATE_COUNT_MIN}
+    return compute_missing_fraction(scarce, scarce.keys() & missing_ids, 0) <= 0.5
+
+
 class ClosingRule:
     """The state of one round."""
 
@@ -93,7 +104,11 @@ class ClosingRule:
         has_queue = any(item.has_queue for item in activities)
         if not (missing_ids or has_queue):
             return True
-        if waited_s >= (self._grace_s if progress.is_early else self._limit_s):
+        limit_s = self._limit_s
+        if progress.is_early:
+            has_enough = has_enough_for_early_round(progress, missing_ids)
+            limit_s = self._grace_s if has_enough else min(limit_s, EARLY_WAIT_MAX_S)
+        if waited_s >= limit_s:
             return True
         fraction, self._missing_fraction_max = (
             self._missing_fraction_max,

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from mirabel.common.structs import Message
 from mirabel.learning.exchange.variants import STABLE
+from mirabel.scheduling.cohorts import Candidacy
 from mirabel.wire.boxes import Report
 
 UNWEIGHTED_GROUP_MAX = -1  # this and lower groups hold the boxes that announce no weight
@@ -25,15 +26,21 @@ class _Member(NamedTuple):
 
 def get_entry(report: Report) -> RosterEntry | None:
     """Return `None` if the box will send no update."""
-    round_number, candidacy = report.announced_round, report.candidacy
+    round_number = report.announced_round
     if round_number is None:  # a box of 0.4.0 is expected to repeat its last attempt
         round_number = report.upload_round if report.upload_result in _SENT_RESULTS else 0
+    is_alarmed = bool(report.demand.alarm_task_indices)
+    return create_entry(round_number, report.candidacy, report.serving_variant, is_alarmed)
+
+
+def create_entry(
+    round_number: int, candidacy: Candidacy | None, variant: int, is_alarmed: bool
+) -> RosterEntry | None:
     if not round_number:
         return None
-    is_alarmed = bool(report.demand.alarm_task_indices)
-    has_drift = is_alarmed or report.serving_variant != STABLE
+    has_drift = is_alarmed or variant != STABLE
     if candidacy is None:
-        group = UNWEIGHTED_GROUP_MAX - 2 * report.serving_variant - is_alarmed
+        group = UNWEIGHTED_GROUP_MAX - 2 * variant - is_alarmed
         return RosterEntry(round_number, group, 1.0, has_drift)
     weight = candidacy.weight / candidacy.probability
     return RosterEntry(round_number, candidacy.group, weight, has_drift)

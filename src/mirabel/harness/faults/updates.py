@@ -2,8 +2,8 @@
 
 import math
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from mirabel.common.files import Bytes
 from mirabel.harness.conditions import BoxConditions
@@ -29,7 +29,8 @@ class UpdateFaults:
             self.flood_time_s = None
             return directive
         self.flood_time_s = end_s - lead_s
-        return msgspec.structs.replace(directive, upload_lead_s=directive.upload_lead_s + lead_s)
+        guidance = replace(directive.guidance, cohort_thresholds={})  # every box uploads in a flood
+        return replace(directive, upload_lead_s=directive.upload_lead_s + lead_s, guidance=guidance)
 
     def alter_update(self, payload: Bytes | None, base_version: int, now_s: float) -> Bytes | None:
         """In a flood, every box sends an uncompressed update, even one that has not trained."""

@@ -8,7 +8,6 @@ import numpy as np
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.agent.reporter import REPORT_BYTES
 from mirabel.box.agent.round_machine import (
-    REPLY_TIMEOUT_S,
     CancelUpload,
     Effect,
     QueryUpload,
@@ -24,6 +23,7 @@ from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.fleet.guidance import compute_pacing_lead_s
+from mirabel.coordinator.rounds.roster import create_entry
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import Crash
 from mirabel.harness.faults.updates import UpdateFaults
@@ -35,9 +35,11 @@ from mirabel.harness.simulation.faults import SimulatedLink, select_outages
 from mirabel.harness.simulation.messages import (
     BoxServing,
     BoxTraining,
+    DeliveredAnnouncement,
     DeliveredReport,
     Interval,
     StoredUpdate,
+    UploadTimes,
     VariantSwitch,
 )
 from mirabel.harness.simulation.recording import ShardRecorder
@@ -55,7 +57,7 @@ from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
-from mirabel.scheduling.upload_timing import GRACE_MAX_S, get_grace_s
+from mirabel.scheduling.upload_timing import get_wait_limit_s
 from mirabel.wire.boxes import Directive, ModelPointer, UploadStatus
 from mirabel.wire.client import Upload
 
@@ -98,12 +100,11 @@ class SimulatedBox:
         self._link = SimulatedLink(conditions, link_generator)
         self._polls = PollPlanner(scenario.round_period_s, self._generator.spawn(1)[0].random)
         self._report_planner = ReportPlanner(scenario.round_period_s)
-        self._update_bytes = update_bytes = estimate_update_bytes(
+        self._update_bytes = estimate_update_bytes(
             context.model, context.policy.codec.get_update_bits(context.model.trains_scales)
         )
-        self._pacing_lead_s = compute_pacing_lead_s(
-            scenario.round_period_s, self.id, scenario.box_count, update_bytes
-        )
+        self._invitations = scenario.create_generator(RandomStream.INVITATIONS, box_index)
+        self._announced_round = 0
         self._interval, self._closed_round = first_interval, first_interval.round
         self._tick = 0
         self._delayed_reports: list[tuple[float, DemandReport]] = []
@@ -114,11 +115,13 @@ class SimulatedBox:
         self._counted_round = 0  # the last that counted an update of this box
         # What the interval, and the round, have produced so far.
         self._reports: list[DeliveredReport] = []
+        self._announcements: list[DeliveredAnnouncement] = []
         self._oracle_labels: list[tuple[int, int, int]] = []
         self._switches: list[VariantSwitch] = []
         self._requests: list[Requests] = []
         self._up_bytes = self._down_bytes = 0
         self._accepted: tuple[int, Bytes, StoredUpdate] | None = None  # with its round
+        self._accepted_time_s = 0.0
         self.accepted_payload: Bytes | None = None  # of the round that was finished last
         first_file = self._server.model_file
         self._start_agent([first_file], first_file, 0.0)
@@ -141,24 +144,33 @@ class SimulatedBox:
         cell_count = self._context.model.task_count * len(Outcome)
         counts = np.bincount(cells, minlength=cell_count).reshape(-1, len(Outcome))
         result = BoxServing(
-            self._index, self._reports, counts.tolist(), self._oracle_labels, self._switches
+            self._index,
+            self._reports,
+            counts.tolist(),
+            self._oracle_labels,
+            self._switches,
+            self._announcements,
         )
-        self._reports, self._oracle_labels, self._switches = [], [], []
+        self._reports, self._oracle_labels, self._switches, self._announcements = [], [], [], []
         return result
 
     def finish_round(self) -> BoxTraining:
         current = self._interval.round
-        limit_s = current.end_s + get_grace_s(self._context.scenario.round_period_s)
-        if (upload := self._upload) is not None and self._upload_end_s <= limit_s:
-            self._accept_upload(upload, self._upload_end_s)
-        update, self.accepted_payload = None, None
+        update, times, self.accepted_payload = None, None, None
+        if (upload := self._upload) is not None and upload.round == current.round:
+            start_s = self._link.find_online_time(self._upload_start_s)
+            stall_s = self._link.find_offline_time(max(start_s, current.end_s))
+            times = UploadTimes(start_s, self._upload_end_s, stall_s)
+            if self._upload_end_s < math.inf:  # the closing rule decides whether that is in time
+                self._accept_upload(upload, self._upload_end_s)
         if self._accepted is not None and self._accepted[0] == current.round:
             _, self.accepted_payload, update = self._accepted
+            times = times or UploadTimes(self._upload_start_s, self._accepted_time_s, math.inf)
         self._recorder.record_requests(np.concatenate(self._requests))
         self._recorder.record_transfer(
             self._index, current.start_s, self._up_bytes, self._down_bytes
         )
-        result = BoxTraining(self._index, update, self._up_bytes, self._down_bytes)
+        result = BoxTraining(self._index, update, self._up_bytes, self._down_bytes, times)
         self._requests, self._up_bytes, self._down_bytes = [], 0, 0
         return result
 
@@ -181,6 +193,7 @@ class SimulatedBox:
             used_labels=self._stored_labels[0],
             stored_used_labels=self._stored_labels[1],
             update_bytes=int(self._update_bytes),
+            draw_fraction=self._invitations.random,
         )
         self._polls.poll_time_s = now_s
         self._fetch: Fetch | None = None
@@ -241,6 +254,11 @@ class SimulatedBox:
             delay_s = self._conditions.draw_report_delay_s(now_s, self._generator)
             self._delayed_reports.append((now_s + delay_s, demand))
             self._delayed_reports.sort(key=lambda item: item[0])
+        elif (
+            self._machine.invitation.is_sampled
+            and self._get_announced_round() != self._announced_round
+        ):
+            self._request_directive(now_s)
         if tick % _TICKS_PER_COMPUTE_SAMPLE == 0:
             sample = ComputeSample(
                 time_s=now_s,
@@ -256,6 +274,8 @@ class SimulatedBox:
             self._selector.observe_labels(build_examples(labels, self._context.pools.inputs), now_s)
         self._review_choice(now_s)
         self._trainer.append_labels(labels, now_s)
+        log_end_position = self._trainer.get_log_end_position()
+        self._machine.observe_labels(self._server.get_label_counts(), log_end_position, now_s)
         job = self._machine.get_job()
         if job and self._selector.needs_unused_labels(job.key.round, job.used_labels, now_s):
             start = job.used_labels.get_first_unused_position()
@@ -287,13 +307,15 @@ class SimulatedBox:
             return
         self._up_bytes += REPORT_BYTES // 2
         self._down_bytes += REPORT_BYTES // 2
-        interval = self._interval
+        self._announce_update(now_s)
+        interval, scenario = self._interval, self._context.scenario
+        box_count = interval.uploader_count or scenario.box_count
         current = interval.round if now_s >= interval.round.opened_s else self._closed_round
         pointer = self._versions.create_pointer(current.version, self.id)
         directive = Directive(
             current.round,
             current.end_s - now_s,
-            self._pacing_lead_s,
+            compute_pacing_lead_s(scenario.round_period_s, self.id, box_count, self._update_bytes),
             False,
             pointer,
             interval.guidance,
@@ -302,6 +324,16 @@ class SimulatedBox:
         self._perform_effects(self._machine.accept_directive(directive, now_s), now_s)
         self._polls.record_reply(directive.remaining_s, now_s, self._machine.is_urgent)
         self._flush_state(now_s)
+
+    def _get_announced_round(self) -> int:
+        return self._machine.get_announced_round(self._trainer.get_log_end_position())
+
+    def _announce_update(self, now_s: float) -> None:
+        self._announced_round = self._get_announced_round()
+        candidacy, selector = self._machine.invitation.candidacy, self._selector
+        is_alarmed = bool(selector.alarms.list_tasks())
+        entry = create_entry(self._announced_round, candidacy, selector.variant, is_alarmed)
+        self._announcements.append(DeliveredAnnouncement(now_s, self._index, candidacy, entry))
 
     def _run_trainer(self, now_s: float) -> None:
         message = self._trainer.run_next_step(now_s)
@@ -390,10 +422,11 @@ class SimulatedBox:
     def _start_upload(self, upload: Upload, start_s: float) -> None:
         end_s = self._interval.round.end_s
         self._upload, self._upload_start_s = upload, start_s
-        # The grace is only for an upload that began before the round's end.
+        limit_s = end_s + get_wait_limit_s(self._context.scenario.round_period_s)
+        # A round waits only for an upload that began before the round's end.
         if self._link.find_online_time(start_s) < end_s:
             self._upload_end_s, sent = self._link.transfer_bytes(
-                "up", len(upload.payload), start_s, end_s + GRACE_MAX_S + REPLY_TIMEOUT_S
+                "up", len(upload.payload), start_s, limit_s
             )
             coordinator_count = self._context.scenario.coordinator_count
             self._up_bytes += sent * (
@@ -421,6 +454,8 @@ class SimulatedBox:
             except InvalidUpdateError:
                 return UploadOutcome.REFUSED
             self._accepted = (upload.round, upload.payload, StoredUpdate(upload.digest, summary))
-            self._recorder.record_receipt(now_s, upload.round, self.id, upload.digest)
+            self._accepted_time_s = now_s
+            if now_s <= current.end_s:
+                self._recorder.record_receipt(now_s, upload.round, self.id, upload.digest)
         is_same = self._accepted[2].digest == upload.digest
         return UploadOutcome.ACCEPTED if is_same else UploadOutcome.REFUSED

@@ -13,13 +13,17 @@ from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import create_skip_manifest
 from mirabel.coordinator.protocol.records import Head, StoredVersion, VersionDetails
 from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
+from mirabel.coordinator.rounds.roster import Roster
 from mirabel.harness.data.pools import UNDRIFTED
 from mirabel.harness.history.events import TaskWeightSample
+from mirabel.harness.simulation.closing import compute_wait_s
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import FAILOVER_S, find_leader_changes
 from mirabel.harness.simulation.messages import (
     BoxServing,
+    BoxTraining,
     CommittedVersion,
+    DeliveredAnnouncement,
     DeliveredReport,
     Interval,
     OpenRound,
@@ -40,9 +44,10 @@ from mirabel.learning.exchange.variants import STABLE, VariantTable, needs_small
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.learning.variants.lifecycle import record_rejections
+from mirabel.scheduling.cohorts import CandidateCounter, compute_thresholds
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.report_timing import get_tick_interval_s
-from mirabel.scheduling.upload_timing import scale_to_period
+from mirabel.scheduling.upload_timing import EARLY_ROUND_FRACTION, scale_to_period
 from mirabel.wire.manifest import Manifest
 
 # A box hears the task weights as they were at the start of the interval.
@@ -73,6 +78,8 @@ class SimulatedCoordinator:
         self._unsent_counted_box_ids = frozenset[str]()
         self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
+        self._roster, self._wait_s = Roster(), 0.0
+        self._candidates = CandidateCounter(context.scenario.round_period_s / 4)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._start_leader((1 / model.task_count,) * model.task_count)
         self._now_s, self._guidance = 0.0, self._controller.advance(0.0)
@@ -92,7 +99,33 @@ class SimulatedCoordinator:
             end_s = round_end_s
         version, self._unsent_version = self._unsent_version, None
         box_ids, self._unsent_counted_box_ids = self._unsent_counted_box_ids, frozenset()
-        return Interval(self.open_round, start_s, end_s, is_last, self._guidance, version, box_ids)
+        counts = self._candidates.count_candidates(start_s)
+        thresholds = compute_thresholds(counts, self._context.policy.aggregation.cohort_size)
+        guidance = replace(self._guidance, cohort_thresholds=thresholds)
+        uploader_count = len(self._roster) if thresholds else None
+        return Interval(
+            self.open_round, start_s, end_s, is_last, guidance, version, box_ids, uploader_count
+        )
+
+    def observe_announcements(self, announcements: Iterable[DeliveredAnnouncement]) -> None:
+        for item in sorted(announcements, key=lambda item: (item.time_s, item.box_index)):
+            box_id = format_box_id(item.box_index)
+            self._candidates.observe_candidacy(box_id, item.candidacy, item.time_s)
+            self._roster.observe_entry(box_id, item.entry, item.time_s)
+
+    def wait_for_updates(self, boxes: list[BoxTraining]) -> dict[str, StoredUpdate]:
+        """Return the updates that have arrived when the open round closes."""
+        current, period_s = self.open_round, self._context.scenario.round_period_s
+        is_early = current.end_s - current.start_s < EARLY_ROUND_FRACTION * period_s
+        expected = self._roster.list_expected(current.round, is_early)
+        by_id = {format_box_id(box.box_index): box for box in boxes}
+        times = {key: box.upload_times for key, box in by_id.items() if box.upload_times}
+        self._wait_s = compute_wait_s(period_s, current.end_s, is_early, expected, times)
+        return {
+            key: box.update
+            for key, box in by_id.items()
+            if box.update and times[key].arrival_s <= current.end_s + self._wait_s
+        }
 
     def run_controller(self, interval: Interval, reports: Iterable[DeliveredReport]) -> None:
         """Deliver the reports of `interval` in order of time."""
@@ -194,14 +227,15 @@ class SimulatedCoordinator:
 
     def _get_commit_delay_s(self, end_s: float) -> float:
         close_s = scale_to_period(self._context.scenario.round_period_s, 0.004, 0.05, 0.5)
-        commit_s = end_s + close_s
+        commit_s = end_s + self._wait_s + close_s
         for change_s in self._leader_changes_s:
             if change_s < commit_s and end_s < change_s + FAILOVER_S:
-                commit_s = change_s + FAILOVER_S + close_s
+                commit_s = max(commit_s, change_s + FAILOVER_S + close_s)
         return commit_s - end_s
 
     def _limit_round_end(self, now_s: float) -> None:
         if self._has_early_commits:
+            now_s = max(now_s, self.open_round.start_s + self._wait_s)
             end_s = self._early_commits.limit_round_end(self.open_round.end_s, now_s)
             self.open_round = replace(self.open_round, end_s=end_s)
 

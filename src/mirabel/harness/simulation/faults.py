@@ -66,6 +66,11 @@ class SimulatedLink:
             time_s = self._find_next_change(time_s)
         return time_s
 
+    def find_offline_time(self, time_s: float) -> float:
+        while time_s < math.inf and self.is_online(time_s):
+            time_s = self._find_next_change(time_s)
+        return time_s
+
     def measure_online_s(self, start_s: float, end_s: float) -> float:
         times_s = [start_s, *(s for s in self._change_times_s if start_s < s < end_s), end_s]
         return sum(b - a for a, b in itertools.pairwise(times_s) if self.is_online(a))

@@ -5,8 +5,10 @@ from typing import NamedTuple
 import msgspec
 
 from mirabel.coordinator.protocol.records import StoredVersion
+from mirabel.coordinator.rounds.roster import RosterEntry
 from mirabel.learning.exchange.updates import UpdateSummary
 from mirabel.learning.exchange.variants import VariantTable
+from mirabel.scheduling.cohorts import Candidacy
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 
@@ -37,12 +39,22 @@ class Interval(msgspec.Struct, frozen=True):
     guidance: TaskGuidance
     new_version: CommittedVersion | None
     counted_box_ids: frozenset[str] = frozenset()  # of the previous round, in the first interval
+    uploader_count: int | None = None  # that the pacing assumes, if not the whole fleet
 
 
 class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):
     time_s: float
     box_index: int
     report: DemandReport
+
+
+class DeliveredAnnouncement(msgspec.Struct, frozen=True, array_like=True):
+    """The part of a report that every request for a directive carries afresh."""
+
+    time_s: float
+    box_index: int
+    candidacy: Candidacy | None
+    entry: RosterEntry | None
 
 
 class VariantSwitch(msgspec.Struct, frozen=True, array_like=True):
@@ -59,6 +71,7 @@ class BoxServing(msgspec.Struct, frozen=True, array_like=True):
     # For the oracle: the pool row, task index and sent label of each label that arrived.
     labels: list[tuple[int, int, int]]
     switches: list[VariantSwitch]
+    announcements: list[DeliveredAnnouncement]
 
 
 class StoredUpdate(msgspec.Struct, frozen=True):
@@ -66,11 +79,18 @@ class StoredUpdate(msgspec.Struct, frozen=True):
     summary: UpdateSummary
 
 
+class UploadTimes(NamedTuple):
+    start_s: float
+    arrival_s: float  # if the round waited for it
+    stall_s: float  # when its link goes down
+
+
 class BoxTraining(msgspec.Struct, frozen=True):
     box_index: int
     update: StoredUpdate | None
     up_bytes: int
     down_bytes: int
+    upload_times: UploadTimes | None
 
 
 class PartialSum(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """The figures by which policies are compared, computed without a history."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ from mirabel.cluster.plan import format_box_id
 from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent, select_task_indices
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.scenario import Scenario
-from mirabel.harness.simulation.messages import OpenRound, VariantSwitch
+from mirabel.harness.simulation.messages import OpenRound, StoredUpdate, VariantSwitch
 from mirabel.wire.manifest import Manifest
 
 Counts = NDArray[np.int64]  # [period, box, task, outcome]
@@ -35,6 +35,7 @@ class RoundMetrics(msgspec.Struct, frozen=True):
     surging_request_share: float
     variant_count: int = 0
     end_s: float = 0.0
+    commit_delay_s: float = 0.0
 
 
 class Metrics(msgspec.Struct, frozen=True):
@@ -122,7 +123,11 @@ def compute_error_rates(
 
 
 def compute_round_metrics(
-    scenario: Scenario, closed: OpenRound, manifest: Manifest, offered: NDArray[np.int64]
+    scenario: Scenario,
+    closed: OpenRound,
+    manifest: Manifest,
+    offered: NDArray[np.int64],
+    updates: Mapping[str, StoredUpdate],
 ) -> RoundMetrics:
     """`offered` has the number of requests to each box during the round."""
     start_s, end_s = closed.start_s, closed.end_s
@@ -136,7 +141,8 @@ def compute_round_metrics(
     box_offered = {format_box_id(index): count for index, count in enumerate(offered.tolist())}
     variant_offered = Counter[int]()
     for update in manifest.updates:
-        variant_offered[update.variant] += box_offered[update.box_id]
+        probability = updates[update.box_id].summary.record.invitation_probability
+        variant_offered[update.variant] += round(box_offered[update.box_id] / probability)
     surging_weight = sum(
         update.weight * variant_offered[update.variant]
         for update in manifest.updates
@@ -150,6 +156,7 @@ def compute_round_metrics(
         int(offered[list(surging)].sum()) / max(int(offered.sum()), 1),
         len(manifest.variants),
         end_s,
+        manifest.commit_delay_s,
     )
 
 

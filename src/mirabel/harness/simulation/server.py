@@ -156,6 +156,9 @@ class SimulatedServer:
             alarm_task_indices,
         )
 
+    def get_label_counts(self) -> tuple[int, ...]:
+        return tuple(self._labelled)
+
     def take_requests(self) -> Requests:
         requests, self._requests = self._requests, []
         return np.concatenate(requests) if requests else np.zeros(0, REQUEST_DTYPE)

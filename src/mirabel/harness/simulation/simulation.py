@@ -13,7 +13,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from mirabel.cluster.plan import format_box_id, format_coordinator_id
+from mirabel.cluster.plan import format_coordinator_id
 from mirabel.harness.history.events import ManifestObservation
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.run import create_history
@@ -28,6 +28,7 @@ from mirabel.harness.simulation.messages import (
     BoxTraining,
     OpenRound,
     PartialSum,
+    StoredUpdate,
     VariantSwitch,
 )
 from mirabel.harness.simulation.processes import Channel, count_available_cores, start_worker
@@ -90,14 +91,15 @@ class _Simulation:
         results = self._receive_replies(list[BoxTraining])
         results.sort(key=lambda box: box.box_index)
         self._byte_count += sum(box.up_bytes + box.down_bytes for box in results)
-        updates = {format_box_id(box.box_index): box.update for box in results if box.update}
+        updates = coordinator.wait_for_updates(results)
         variants = {switch.box_index: switch.variant for switch in self._switches}
         plan = coordinator.plan_round(updates, Counter(variants.values()))
         sums = self._exchange(plan, list[PartialSum])
         closed = coordinator.open_round
         self.is_finished = closed.end_s >= context.scenario.duration_s
         if closed.end_s <= context.scenario.duration_s:
-            self._record_round(closed, coordinator.close_round(boxes, updates, plan, sums), boxes)
+            manifest = coordinator.close_round(boxes, updates, plan, sums)
+            self._record_round(closed, manifest, boxes, updates)
         return boxes
 
     def _serve_round(self) -> list[BoxServing]:
@@ -114,15 +116,24 @@ class _Simulation:
             self._period_counts[period] = counts + self._period_counts.get(period, 0)
             reports = [report for box in boxes for report in box.reports]
             self._coordinator.run_controller(interval, reports)
+            self._coordinator.observe_announcements(x for box in boxes for x in box.announcements)
             if interval.is_last:
                 return served
 
-    def _record_round(self, closed: OpenRound, manifest: Manifest, boxes: list[BoxServing]) -> None:
+    def _record_round(
+        self,
+        closed: OpenRound,
+        manifest: Manifest,
+        boxes: list[BoxServing],
+        updates: dict[str, StoredUpdate],
+    ) -> None:
         scenario = self._context.scenario
         offered = np.zeros(scenario.box_count, np.int64)
         for box in boxes:
             offered[box.box_index] += sum(map(sum, box.outcome_counts))
-        self._rounds.append(metrics.compute_round_metrics(scenario, closed, manifest, offered))
+        self._rounds.append(
+            metrics.compute_round_metrics(scenario, closed, manifest, offered, updates)
+        )
         self._observations.append(
             ManifestObservation(
                 time_s=closed.end_s + manifest.commit_delay_s,

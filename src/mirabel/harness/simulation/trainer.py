@@ -72,6 +72,9 @@ class SimulatedTrainer:
             while not self._can_restart and len(self._log) > 1 and self._log[1][2] < start:
                 self._log.popleft()
 
+    def get_log_end_position(self) -> int:
+        return self._label_count
+
     def read_log(self, start_position: int) -> Iterator[tuple[Examples, Array]]:
         entries = [entry for entry in self._log if entry[2] + len(entry[0]) > start_position]
         if labels := [label for entry in entries for label in entry[0]]:

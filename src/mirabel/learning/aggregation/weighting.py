@@ -43,6 +43,10 @@ class Weighting(NamedTuple):
 
 def compute_score(policy: Policy, record: TrainingRecord) -> float:
     """Return a box's claim to weight. Until clipping, its coefficient is proportional to it."""
+    return _compute_own_score(policy, record) / record.invitation_probability
+
+
+def _compute_own_score(policy: Policy, record: TrainingRecord) -> float:
     counts = np.array(record.example_counts, float)
     if policy.aggregation.weighting == "examples":
         return float(counts.sum())

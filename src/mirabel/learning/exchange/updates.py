@@ -24,6 +24,7 @@ from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
 from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.scales import STATISTIC_LIMITS
+from mirabel.scheduling.cohorts import Probability
 from mirabel.scheduling.detection import ALARM_SCORE, SCORE_MAX
 
 _MAGIC = b"MRU1"  # the digit is the format version
@@ -56,6 +57,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     # Of the frames that it learned from, if they have drifted; see `learning.variants.signatures`.
     signature: Annotated[bytes, msgspec.Meta(max_length=256)] = b""
     is_late: bool = False  # its labels are for a drift that has ended on this box
+    invitation_probability: Probability = 1.0  # see `scheduling.cohorts`
 
     @property
     def is_novel(self) -> bool:
@@ -97,7 +99,12 @@ def encode_update(
     return prefix + msgspec.msgpack.encode(quantize_vector(model, delta, bits))
 
 
-def replace_record(payload: bytes, **changes: object) -> bytes:
+def read_record(payload: Bytes) -> TrainingRecord:
+    """`payload` must be one that `encode_update` made."""
+    return _split_payload(payload)[0].record
+
+
+def replace_record(payload: Bytes, **changes: object) -> bytes:
     """Return `payload`, which `encode_update` made, with `changes` to the fields of its record."""
     header, body = _split_payload(payload)
     record = msgspec.structs.replace(header.record, **changes)

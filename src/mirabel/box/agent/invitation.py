@@ -1,0 +1,92 @@
+"""Whether a box is in the open round's cohort. `scheduling.cohorts` describes the sampling."""
+
+import math
+from collections.abc import Callable, Sequence
+
+from mirabel.common.files import Bytes
+from mirabel.learning.exchange.updates import read_record, replace_record
+from mirabel.scheduling.cohorts import WEIGHT_MAX, Candidacy, compute_probability
+from mirabel.scheduling.demand import TaskGuidance
+
+_RATE_WINDOW_PERIODS = 1 / 6
+# A box that was not invited keeps its labels, but the cohort has stood in for their weight. If they
+# kept all of it, waiting would give quiet boxes the share of busy ones.
+_KEPT_WEIGHT_FRACTION = 0.1
+# A probability changes only by more than this factor, so that little training is abandoned.
+_CHANGE_FACTOR_MIN = 1.5
+
+
+class Invitation:
+    """It has no clock and no I/O. A box trains until a threshold tells it not to."""
+
+    def __init__(self, round_period_s: float, draw_fraction: Callable[[], float]) -> None:
+        self._rate_window_s = _RATE_WINDOW_PERIODS * round_period_s
+        self._draw_fraction = draw_fraction
+        self._draw = 0.0
+        self._observed: tuple[Sequence[int], float] | None = None  # label counters, and their time
+        self._score_per_s = 0.0
+        self._score = self._label_count = 0.0  # of the labels that no counted update has used up
+        self._submitted = (0.0, 0.0)  # those two, in the stored update
+        self._has_waited = False  # since its last counted update
+        self.candidacy: Candidacy | None = None
+
+    @property
+    def is_invited(self) -> bool:
+        return self.candidacy is None or self._draw < self.candidacy.probability
+
+    @property
+    def is_sampled(self) -> bool:
+        return self.candidacy is not None and self.candidacy.probability < 1
+
+    def start_round(self) -> None:
+        if not self.is_invited:
+            self._has_waited = True
+            self._score *= _KEPT_WEIGHT_FRACTION
+            self._label_count *= _KEPT_WEIGHT_FRACTION
+        self._draw, self.candidacy = self._draw_fraction(), None
+
+    def observe_labels(self, counts: Sequence[int], guidance: TaskGuidance, now_s: float) -> None:
+        """`counts` are by task, and since the boot."""
+        (previous, time_s), self._observed = self._observed or (counts, now_s), (counts, now_s)
+        added = [max(count - old, 0) for count, old in zip(counts, previous, strict=False)]
+        fractions = guidance.label_fractions or [1.0] * len(added)
+        terms = zip(added, guidance.weights, fractions, strict=False)
+        score = sum(count * weight / fraction for count, weight, fraction in terms if fraction)
+        self._score += score
+        self._label_count += sum(added)
+        self._score_per_s *= math.exp((time_s - now_s) / self._rate_window_s)
+        self._score_per_s += score / self._rate_window_s
+
+    def review_candidacy(
+        self, group: int | None, has_labels: bool, guidance: TaskGuidance, remaining_s: float
+    ) -> None:
+        """`group` is `None` if the box has nothing to train on."""
+        previous, self.candidacy = self.candidacy, None
+        if group is None:
+            return
+        expected = self._score + self._score_per_s * max(remaining_s, 0.0) if has_labels else 0.0
+        weight = min(max(expected, 1.0), WEIGHT_MAX)
+        probability = compute_probability(guidance.cohort_thresholds, group, weight)
+        if previous is not None and previous.group == group and probability < 1:
+            low, high = sorted((probability, previous.probability))
+            probability = probability if high > _CHANGE_FACTOR_MIN * low else previous.probability
+        self.candidacy = Candidacy(group, weight, probability)
+
+    def submit_update(self, payload: Bytes) -> Bytes:
+        """Return the round's update, with the probability and the counts that set its weight."""
+        self._submitted = (self._score, self._label_count)
+        probability = self.candidacy.probability if self.candidacy else 1.0
+        if probability == 1 and not self._has_waited:
+            return payload
+        record = read_record(payload)
+        share = self._label_count / max(sum(record.example_counts), 1) if self._has_waited else 1
+        counts = {
+            name: tuple(min(max(round(share * count), 1), count) for count in getattr(record, name))
+            for name in ("example_counts", "wrong_counts")
+        }
+        return replace_record(payload, invitation_probability=probability, **counts)
+
+    def record_counted(self) -> None:
+        self._score = max(self._score - self._submitted[0], 0.0)
+        self._label_count = max(self._label_count - self._submitted[1], 0.0)
+        self._submitted, self._has_waited = (0.0, 0.0), False
