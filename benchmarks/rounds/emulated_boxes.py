@@ -44,7 +44,7 @@ from mirabel.wire.stream_keeper import StreamKeeper
 
 BOXES_PER_PROCESS_MAX = 5000  # each has up to three sockets
 IP_BIND_ADDRESS_NO_PORT = 24  # Linux; some builds of Python lack this name
-DRIFTED_FRACTION = 0.05
+DRIFTED_FRACTION = 0.05  # they report a variant, and no alarm, which would shorten the rounds
 FILE_BYTES_MAX = 1 << 30
 
 
@@ -166,20 +166,22 @@ class EmulatedBox:
             len(self._shard.target.fleet.model.tasks),
         )
         offered = round(self._rate_per_s * uptime_s)
-        counts = [(offered // divisor,) * task_count for divisor in (1, 100, 20, 200)]
+        counts = [(offered // divisor,) * task_count for divisor in (1, 10_000, 20, 200)]
         labels = [(offered % 100 // divisor,) * task_count for divisor in (1, 10)]
-        alarms = (0,) * self._is_drifted
         return Report(
             self.id,
-            DemandReport(1, int(1e6 * uptime_s), uptime_s, *counts, (0,) * task_count, alarms),
+            DemandReport(1, int(1e6 * uptime_s), uptime_s, *counts, (0,) * task_count),
             *(self._version, 0.3 * uptime_s, 0.5 * uptime_s, *self._result),
+            serving_variant=int(self._is_drifted),
             model_labelled=labels[0],
             model_wrong=labels[1],
             software_version=__version__,
             settings_checksums=self._shard.checksums,
             witness_version=self._version,
             drift=DriftStatus(cameras=(CameraStatus(0, "ok", 0),)),
-            earlier_counts=(EarlierModelCounts(self._version, 0, offered // 100, *labels),),
+            earlier_counts=(
+                EarlierModelCounts(self._version, int(self._is_drifted), offered // 100, *labels),
+            ),
             announced_round=self._announced_round,
             candidacy=self._candidacy,
         )
