@@ -6,8 +6,9 @@ import contextlib
 import pytest
 
 from mirabel.gateway import streams
+from mirabel.gateway.reports import ReportService
 from mirabel.learning.exchange.deltas import apply_delta
-from mirabel.wire.client import CoordinatorClient, RefusedError
+from mirabel.wire.client import CoordinatorClient, RefusedError, UnavailableError
 from mirabel.wire.stream import Frame
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.streams import run_streaming_box
@@ -87,6 +88,30 @@ async def test_large_delta_and_bad_frames_fall_back_to_http(tmp_path, monkeypatc
         with pytest.raises(ConnectionError):
             await stream.send_request(Frame.REPORT, bytes(1 << 20), print)
         assert (await box.send_report()).round == 2
+
+
+async def test_slow_gateway_gets_no_new_connection_and_its_late_answer_is_dropped(
+    tmp_path, monkeypatch
+):
+    accept_report, is_released = ReportService.accept_report, asyncio.Event()
+
+    async def accept_late(*arguments):
+        await is_released.wait()
+        return await accept_report(*arguments)
+
+    async with run_embedded_replica(tmp_path) as replica, run_streaming_box(replica, "a") as box:
+        forbid_http(monkeypatch, box)
+        monkeypatch.setattr(ReportService, "accept_report", accept_late)
+        monkeypatch.setattr(box.client, "_base_timeout_s", 0.2)
+        for message in ("timeout", "overdue"):
+            with pytest.raises(UnavailableError, match=message):
+                await box.send_report()
+        monkeypatch.setattr(box.client, "_base_timeout_s", 20)
+        is_released.set()
+        (stream,) = box.client.streams.values()
+        await stream.wait_until_idle()
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+        assert (await box.send_report()).model.version == 2
 
 
 @pytest.mark.cluster

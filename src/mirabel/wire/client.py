@@ -577,8 +577,10 @@ class CoordinatorClient:
             return False
         try:  # a directive that waited behind a slow download would give a late deadline
             async with asyncio.timeout(self._base_timeout_s / 2):
-                await stream.lock.acquire()
+                await stream.wait_until_idle()
         except TimeoutError:
+            if stream.is_overdue:
+                raise UnavailableError(f"{url}{STREAM_PATH}: an answer is overdue") from None
             return False
         factor = QUEUED_DOWNLOAD_TIMEOUT_FACTOR if kind is Frame.DOWNLOAD else 1
         pause = asyncio.timeout(max(factor * self._base_timeout_s, self._timeout_s))
@@ -608,8 +610,6 @@ class CoordinatorClient:
             raise UnavailableError(f"{url}{STREAM_PATH}: timeout") from None
         except (OSError, ValueError):  # the gateway may only have restarted
             return False
-        finally:
-            stream.lock.release()
         if factor == 1:
             self._record_reply(time.monotonic() - start_time_s)
         return kind is Frame.REPLY

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 import time
 from collections.abc import Iterator
 from typing import Protocol
@@ -18,6 +19,8 @@ RETRY_INTERVAL_MAX_S = 1800.0
 STABLE_DURATION_INTERVALS = 12  # a stream that has lasted this long was no failed attempt
 # A standby that has missed the notices of this many rounds has lost its machine or its address.
 MISSED_NOTICE_COUNT_MAX = 2
+# After a start or a failover the gateways are at their busiest, so the standby waits.
+STANDBY_DELAY_INTERVALS = (1.0, 4.0)
 
 
 class StreamListener(Protocol):
@@ -53,7 +56,7 @@ class StreamKeeper:
 
     async def run(self) -> None:
         """Open one stream after each report, which spreads a fleet's handshakes, forever."""
-        client = self._client
+        client, previous_index, standby_time_s = self._client, 0, math.inf
         try:
             while True:
                 await self._has_reported.wait()
@@ -65,7 +68,10 @@ class StreamKeeper:
                 kept = [url for url in standbys if self._rounds[url] > round_min][:1]
                 for url in set(standbys) - set(kept):
                     self._close_stream(url)
-                missing = [] if kept else others
+                if kept or current not in client.streams or index != previous_index:
+                    delay_s = random.uniform(*STANDBY_DELAY_INTERVALS) * self._interval_s
+                    standby_time_s, previous_index = time.monotonic() + delay_s, index
+                missing = others if time.monotonic() >= standby_time_s else []
                 for url in missing if current in client.streams else [current]:
                     if time.monotonic() >= self._retries.get(url, (-math.inf,))[0]:
                         await self._open_stream(url)
