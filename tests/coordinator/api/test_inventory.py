@@ -16,6 +16,7 @@ from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import CameraStatus, DriftStatus, Report
 from mirabel.wire.manifest import CountedUpdate
+from tests.coordinator.api.test_operations import create_report
 from tests.support.commands import invoke_command, run_command
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.histories import create_digest, create_manifest
@@ -246,3 +247,14 @@ async def test_a_close_knows_the_boxes_that_only_report(replica, monkeypatch):
     await replica.send_upload(replica.create_upload("box-c"))
     assert (await replica.decide_round(1)).reason == "too_few_contributors"
     assert bases[-1].serving_counts == {2: 2}
+
+
+async def test_box_beyond_the_manifests_limit_is_not_called_unknown(replica, monkeypatch):
+    monkeypatch.setattr("mirabel.coordinator.protocol.commits.ABSENT_ID_COUNT_MAX", 1)
+    for box_id in ("box-a", "box-b", "box-c"):
+        report = create_report(box_id, upload_round=1, upload_result="not_invited")
+        await replica.create_client(box_id).send_report(report)
+    await replica.decide_round(1)
+    result = await asyncio.to_thread(replica.operator.explain_box, "box-c", 1)
+    assert result.explanation.endswith("only counts such boxes: 2 not_invited.")
+    assert "not in this round's cohort" in result.later_report

@@ -21,6 +21,7 @@ from mirabel.coordinator.fleet.box_commands import BoxCommands
 from mirabel.coordinator.fleet.explanation import (
     Absences,
     describe_later_report,
+    describe_unnamed_box,
     explain_decided_round,
     find_corrections,
 )
@@ -141,6 +142,8 @@ class InventoryRoutes:
             manifest, corrections = await self._read_round(head, round_number)
             counted, text = explain_decided_round(box_id, manifest)
             later_report = describe_later_report(box_id, manifest, corrections)
+            telemetry = self._monitor.telemetry
+            later_report = later_report or describe_unnamed_box(box_id, manifest, telemetry)
             decided_at = manifest.decided_at
         last_report = self._monitor.get_last_report(box_id)
         explanation = BoxExplanation(

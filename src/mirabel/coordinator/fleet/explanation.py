@@ -5,7 +5,7 @@ that learns its result only afterwards, as when its upload is cut off, is in the
 That result is shown beside the reason, and never replaces it.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
 import numpy as np
@@ -120,11 +120,11 @@ def _apply_corrections(absent: Absences, corrections: Absences) -> Absences:
     return group_by_reason({box_id: reason for reason, box_ids in groups for box_id in box_ids})
 
 
-def _describe_absence(box_id: str, absent: Absences) -> str | None:
+def _describe_absence(box_id: str, absent: Absences, counts: Mapping[str, int]) -> str | None:
     for reason, box_ids in absent.items():
         if box_id in box_ids:
             text = _REASONS.get(reason, "the box reported the result {reason!r}")
-            return text.format(reason=reason, box_count=len(box_ids))
+            return text.format(reason=reason, box_count=max(counts.get(reason, 0), len(box_ids)))
     return None
 
 
@@ -132,8 +132,27 @@ def describe_later_report(box_id: str, manifest: Manifest, corrections: Absences
     """Return a sentence with the box's result in `corrections`, if it has one."""
     if not any(box_id in box_ids for box_ids in corrections.values()):
         return None
-    text = _describe_absence(box_id, _apply_corrections(manifest.absent, corrections))
+    text = _describe_absence(box_id, _apply_corrections(manifest.absent, corrections), {})
     return f"Reported after the round was decided: {text}."
+
+
+def describe_unnamed_box(box_id: str, manifest: Manifest, telemetry: FleetTelemetry) -> str | None:
+    """Return a sentence with the box's own result, if the manifest had no room for its id."""
+    uploader_ids = [item.box_id for item in manifest.updates]
+    uploader_ids += [item.box_id for item in manifest.rejected]
+    groups = (uploader_ids, *manifest.absent.values())
+    index = telemetry.indices.get(box_id)
+    if index is None or not _count_unnamed_boxes(manifest) or any(box_id in ids for ids in groups):
+        return None
+    if (result := int(telemetry.find_results(manifest.round)[index])) == NO_RESULT:
+        return None
+    absent: Absences = {_get_reason(telemetry, result): (box_id,)}
+    return f"The box reported: {_describe_absence(box_id, absent, manifest.absent_counts)}."
+
+
+def _count_unnamed_boxes(manifest: Manifest) -> Counter[str]:
+    named_counts = Counter({reason: len(ids) for reason, ids in manifest.absent.items()})
+    return Counter(manifest.absent_counts) - named_counts
 
 
 def explain_decided_round(box_id: str, manifest: Manifest) -> tuple[bool, str]:
@@ -157,8 +176,11 @@ def explain_decided_round(box_id: str, manifest: Manifest) -> tuple[bool, str]:
         return False, f"The round took no updates: {manifest.reason}."
     if is_ended_by_command(manifest):
         return False, f"No update was due: `mirabel {manifest.reason}` ended the round early."
-    if text := _describe_absence(box_id, manifest.absent):
+    if text := _describe_absence(box_id, manifest.absent, manifest.absent_counts):
         return False, f"No update arrived: {text}."
+    if counts := _count_unnamed_boxes(manifest):
+        reasons = ", ".join(f"{count} {reason}" for reason, count in sorted(counts.items()))
+        return False, f"No update arrived. The manifest only counts such boxes: {reasons}."
     if manifest.decided_at is None:
         return False, "No update arrived. The release that decided this round kept no reasons."
     return False, (
