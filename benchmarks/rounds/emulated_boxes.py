@@ -67,6 +67,7 @@ class Observations:
     heard_at: dict = field(default_factory=lambda: defaultdict(list))
     delivered_at: dict = field(default_factory=lambda: defaultdict(list))
     drifted_delivered_at: dict = field(default_factory=lambda: defaultdict(list))
+    started_at: list = field(default_factory=list)  # when each box got its first version
     receipts: list = field(default_factory=list)  # each a round and a box
     report_latencies_s: list = field(default_factory=list)
     counts: Counter = field(default_factory=Counter)
@@ -75,6 +76,7 @@ class Observations:
         for name in ("heard_at", "delivered_at", "drifted_delivered_at"):
             for version, times_s in getattr(other, name).items():
                 getattr(self, name)[version] += times_s
+        self.started_at += other.started_at
         self.receipts += other.receipts
         self.report_latencies_s += other.report_latencies_s
         self.counts += other.counts
@@ -209,7 +211,7 @@ class EmulatedBox:
         self._polls.record_reply(self._end_s - now_s, now_s, is_urgent=False)
         if previous is None and self._shard.target.has_model:
             self._version, self._digest = directive.model.version, directive.model.digest
-            self._shard.observations.delivered_at[self._version].append(now_s)
+            self._shard.observations.started_at.append(now_s)
         if previous is None or directive.round > previous.round:
             self._announced_round, self._draw = 0, self._random.random()
         if previous is not None and directive.model.version > previous.model.version:
@@ -264,6 +266,7 @@ class EmulatedBox:
         for backoff_s in generate_backoffs(0.1, self._interval_s):
             with contextlib.suppress(UnavailableError):
                 await self._download_model(await self._client.read_current_model())
+                self._shard.observations.started_at.append(time.monotonic())
                 return
             await asyncio.sleep(backoff_s)
 

@@ -110,7 +110,8 @@ class LargeFleet:
         meter, observations, started_s = self._create_meter(), Observations(), time.monotonic()
         self.boxes.start_boxes(window_s)
         time.sleep(window_s)
-        times_s = self._wait_for_delivery(observations, 1, 2 * DELIVERY_TIMEOUT_S)
+        times_s = observations.started_at
+        self._wait_for_boxes(observations, times_s, 2 * DELIVERY_TIMEOUT_S)
         return {
             "boxes": len(self.box_ids),
             "with_version": len(times_s),
@@ -131,7 +132,8 @@ class LargeFleet:
         if fault is not None:
             signal_replica(self.cluster, leader_id, FAULT_SIGNALS[fault])
         version = state.model.version + 1
-        times_s = self._wait_for_delivery(observations, version, DELIVERY_TIMEOUT_S)
+        times_s = observations.delivered_at[version]
+        self._wait_for_boxes(observations, times_s, DELIVERY_TIMEOUT_S)
         time.sleep(2)  # for the receipts
         self.boxes.collect_observations(observations)
         usage = meter.summarize(box_count)
@@ -178,16 +180,12 @@ class LargeFleet:
     def _create_meter(self):
         return CpuMeter([process.pid for process in self.boxes.processes])
 
-    def _wait_for_delivery(self, observations, version_min, timeout_s):
-        """Return when each box got its first version from `version_min` on."""
+    def _wait_for_boxes(self, observations, times_s, timeout_s):
+        """Return once `times_s`, a list in `observations`, has an entry for every box."""
         timeout_s += time.monotonic()
-        while True:
+        while len(times_s) < len(self.box_ids) and time.monotonic() < timeout_s:
             time.sleep(1)
             self.boxes.collect_observations(observations)
-            versions = [key for key in observations.delivered_at if key >= version_min]
-            times_s = observations.delivered_at[min(versions)] if versions else []
-            if len(times_s) >= len(self.box_ids) or time.monotonic() > timeout_s:
-                return times_s
 
     def _restart_replica(self, replica_id):
         while self.cluster.read_nodes().get_node(replica_id).pids:

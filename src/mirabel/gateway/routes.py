@@ -66,7 +66,7 @@ class ProcessRoutes:
             routes.append(web.post("/v1/replica/uploads", relay.relay_copy))
             routes.append(web.route("*", "/{path:.*}", relay.relay_request))
         else:
-            routes.append(web.get("/v1/health", relay.relay_request))
+            routes.append(web.get("/v1/health", self._get_health))
             routes += [
                 web.get("/livez", self._get_liveness),
                 web.get("/readyz", self._get_readiness),
@@ -87,6 +87,10 @@ class ProcessRoutes:
         except UnavailableError:  # its reason may name a box
             raise UnavailableError("the gateway reaches no ready replica; see its log") from None
         return web.Response(text="ok\n")
+
+    async def _get_health(self, request: web.Request) -> web.StreamResponse:
+        await self._get_readiness(request)
+        return await self._relay.relay_request(request)
 
     async def _relay_for_box(self, request: web.Request) -> web.StreamResponse:
         await self._authenticate(request)
