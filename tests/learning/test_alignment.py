@@ -6,8 +6,6 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from mirabel.learning.aggregation.aggregation import sum_updates
-from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.exchange.updates import decode_update, inspect_update
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.fitting.anchoring import anchor_model
@@ -19,52 +17,15 @@ from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.scale_gradients import ScaleGradients, create_scaled_network
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
-from tests.support.alignment import ALARM, anchor_version_1, create_frames, train_version_1
-from tests.support.scales import SCALES_POLICY, list_examples, measure_errors
-
-FOG = create_frames(400, 2, has_fog=True)
-ON_VARIANT = ALARM._replace(drift_scores=(0, 0))
-
-
-class Fleet:
-    def __init__(self, box_count):
-        self.model, weights = anchor_version_1()
-        self.closer = RoundCloser(self.model, SCALES_POLICY, None)
-        self.base = BaseVersion(1, self.closer.create_table(weights), {STABLE: weights})
-        self.learners = [
-            VariantLearner(self.model, SCALES_POLICY, ComputeCosts(), seed)
-            for seed in range(box_count)
-        ]
-
-    def train_box(self, index, frames=None, label_count=0, focus=None):
-        """The box is on the newest variant, and by default sees fog."""
-        base, learner = self.base, self.learners[index]
-        variant, seed = max(base.weights), [base.version, index]
-        learner.start_round(base.weights[variant], base.version, variant)
-        learner.set_focus(focus or (ALARM if variant == STABLE else ON_VARIANT))
-        learner.add_frames(create_frames(64, seed, True).inputs if frames is None else frames)
-        if label_count:
-            learner.add_examples(list_examples(create_frames(label_count, [*seed, 1], True)), 1.0)
-        while step := learner.plan_step(1.0):
-            learner.run_step(step)
-        return learner.build_update()
-
-    def run_round(self, label_counts=None):
-        label_counts = label_counts or [0] * len(self.learners)
-        updates = {str(i): self.train_box(i, label_count=n) for i, n in enumerate(label_counts)}
-        summaries = {key: inspect_update(self.model, item) for key, item in updates.items() if item}
-        plan = self.closer.plan_round(self.base, summaries)
-        totals = {
-            number: sum_updates(self.model, [(updates[k], c) for k, c in terms.items()])
-            for number, terms in plan.list_sums().items()
-        }
-        result = self.closer.finish_round(self.base, plan, totals)
-        new = {key: self.model.deserialize(item.model_bytes) for key, item in result.models.items()}
-        self.base = BaseVersion(self.base.version + 1, result.table, {**self.base.weights, **new})
-        return result
-
-    def measure_error(self, variant):
-        return measure_errors(self.model, self.base.weights[variant], FOG).mean()
+from tests.support.alignment import (
+    ALARM,
+    FOG,
+    Fleet,
+    anchor_version_1,
+    create_frames,
+    train_version_1,
+)
+from tests.support.scales import SCALES_POLICY, list_examples
 
 
 def test_three_boxes_without_labels_found_a_public_variant():
@@ -124,15 +85,13 @@ def test_new_onset_discards_the_alignment():
     assert fleet.learners[0].build_update() is None
 
 
-def test_one_label_on_each_box_continues_from_the_variant():
+def test_few_labels_wait_for_the_variant_that_alignment_founds():
     fleet = Fleet(3)
+    record, _ = decode_update(fleet.model, fleet.train_box(0, label_count=1))
+    assert (record.example_counts, record.unlabelled_count) == ((0, 0), 64)
     fleet.run_round()
-    error = fleet.measure_error(1)
-    record, _ = decode_update(fleet.model, Fleet(1).train_box(0, label_count=1))
-    assert (record.example_counts, record.unlabelled_count) == ((1, 1), 64)
-    assert len(fleet.run_round([1, 1, 1]).counted) == 3
-    assert fleet.base.weights[1][scales.GAIN].any()
-    assert fleet.measure_error(1) < error + 0.01
+    record, _ = decode_update(fleet.model, fleet.train_box(0))
+    assert (record.example_counts, record.unlabelled_count, record.is_pooled) == ((1, 1), 0, True)
 
 
 @pytest.mark.parametrize("is_wrong", [False, True])
@@ -143,6 +102,7 @@ def test_few_labels_replace_the_statistics_only_if_the_answers_were_wrong(is_wro
     learner.start_round(fleet.base.weights[STABLE], 1, STABLE)
     learner.set_focus(ALARM)
     learner.add_examples(dataclasses.replace(examples, is_wrong=examples.is_wrong & is_wrong), 1.0)
+    learner.start_round(fleet.base.weights[STABLE], 1, STABLE)
     while step := learner.plan_step(1.0):
         learner.run_step(step)
     assert (inspect_update(fleet.model, learner.build_update()).statistics_norm > 0) == is_wrong
@@ -159,7 +119,8 @@ def test_many_labels_overrule_alignment_on_every_box():
 
 def test_labelled_step_of_one_box_is_not_hidden_by_boxes_without_labels():
     fleet = Fleet(4)
-    result = fleet.run_round([2, 0, 0, 0])
+    fleet.run_round()
+    result = fleet.run_round([30, 0, 0, 0], has_wrong_labels=True)
     assert result.rejected == {"0": "too_few_contributors"} and len(result.counted) == 3
     assert not fleet.base.weights[1][scales.GAIN].any()
 

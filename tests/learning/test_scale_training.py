@@ -288,12 +288,12 @@ def test_fedavg_adam_has_one_learning_rate_for_every_weight():
         assert np.abs(delta[name]).max() == pytest.approx(policy.training.learning_rate, rel=0.1)
 
 
-def test_a_box_waits_for_enough_frames_to_measure_statistics():
+def test_a_box_measures_statistics_only_on_enough_frames():
     model, weights = anchor_version_1()
     steps = [
         create_learner(model, weights, create_frames(count, 2)).plan_step(0) for count in (7, 8)
     ]
-    assert [step is not None for step in steps] == [False, True]
+    assert [step.kind for step in steps] == ["pooled", "labels"]
 
 
 def test_the_rate_halves_in_20_steps_and_the_statistics_stay_within_their_limits():
@@ -339,7 +339,7 @@ def test_sparse_labels_are_trained_with_older_frames_unless_a_drift_came_between
     learner.add_examples(list_examples(create_frames(5, 3)), 300.0)
     if has_drifted:
         learner.discard_examples(0, 200.0)
-    assert (learner.plan_step(300.0) is None) == has_drifted
+    assert learner.plan_step(300.0).kind == ("pooled" if has_drifted else "labels")
 
 
 @pytest.mark.parametrize("has_replay", [True, False])
@@ -354,11 +354,9 @@ def test_frames_that_are_labelled_an_hour_apart_are_all_trained_on(has_replay):
         now_s = 3600.0 * index
         learner.add_examples(list_examples(data.select_rows(np.array([index]))), now_s)
         learner.start_round(weights, 1)
-        if step := learner.plan_step(now_s):
-            learner.run_step(step)
-            assert learner.build_update() is not None
-            indices = {(data.inputs == row).all((1, 2, 3)).argmax() for row in step.batch.inputs}
-            assert min(indices) >= index - 7
-            trained_indices |= indices
-        assert (step is not None) == (index >= 7)
+        learner.run_step(step := learner.plan_step(now_s))
+        assert learner.build_update() is not None
+        indices = {(data.inputs == row).all((1, 2, 3)).argmax() for row in step.batch.inputs}
+        assert indices == {index}
+        trained_indices |= indices
     assert trained_indices == set(range(len(data)))

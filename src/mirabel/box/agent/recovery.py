@@ -44,6 +44,7 @@ def recover_update(
     reader = VerifiedModelReader(model, memoryview(bytearray(8)).cast("q"), locks_memory=False)
     model, weights = reader.read_model(get_model_path(config.data_dir, job.base))
     header, parameters = snapshot or _create_empty_snapshot(model, job)
+    keeps_weight &= not header.record.is_pooled  # its counts are the divisor of its step
     if keeps_weight and (labels := _read_unused_labels(config, model, job, log_end)):
         example_counts, wrong_counts = labels.count_by_task(len(labels))
         record = replace(header.record, example_counts=example_counts, wrong_counts=wrong_counts)

@@ -40,6 +40,7 @@ from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
+from mirabel.learning.training.pooled_steps import limit_step
 from mirabel.learning.variants.lifecycle import (
     RoundUpdates,
     Route,
@@ -76,6 +77,7 @@ class TargetPlan(Message, frozen=True):
     dominant_box_id: str | None = None
     entry: Variant | None = None  # as in `Route`
     shards: tuple[tuple[str, ...], ...] = ()  # of the boxes of a shared variant
+    squared_norm_max: float | None = None  # as in `Weighting`
 
 
 class RoundPlan(Message, frozen=True):
@@ -236,7 +238,13 @@ class RoundCloser:
         step_count = sum(coefficients[key] > 0 and _has_step(summaries[key]) for key in summaries)
         shards = assign_shards(ranked_ids) if route.entry and step_count > 1 else ()
         plan.targets[variant] = TargetPlan(
-            route.parent, coefficients, weighting.effective_count, dominant_id, route.entry, shards
+            route.parent,
+            coefficients,
+            weighting.effective_count,
+            dominant_id,
+            route.entry,
+            shards,
+            weighting.squared_norm_max,
         )
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
@@ -281,6 +289,8 @@ class RoundCloser:
         if not any(target.coefficients.values()):
             return None, Verdict("no_examples")
         model, policy = self._model, self._policy
+        if target.squared_norm_max is not None:
+            total = limit_step(total, target.squared_norm_max)
         tolerance = policy.aggregation.gate_tolerance
         if target.entry is None and plan.has_variants:
             total = total * policy.variants.stable_step_fraction

@@ -12,6 +12,7 @@ from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STA
 from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
+from mirabel.learning.training.pooled_steps import compute_rate, compute_squared_norm_max
 
 # Boxes claim their own counts, so a score is clipped to these multiples of the 90th percentile and
 # of the second largest. The second holds against one box, however few the others are.
@@ -25,6 +26,9 @@ UNWEIGHTED_NORM_RATIO_MAX = 10.0
 SOLE_NORM_RATIO_MAX = 0.25
 # In a shared step, one update's squared length is at most this multiple of the others' total.
 ENERGY_RATIO_MAX = 2.0
+# A pooled update's norm for each label is clipped to this multiple of the 90th percentile. The
+# median would not do: most single labels were answered correctly, and have a short step.
+_POOLED_NORM_RATIO_MAX = 1.5
 # Added to the squared error rate, so that labels with no wrong answer have some weight.
 _LABEL_SCORE_MIN = 0.02
 _LABEL_FRACTION_MIN = 1e-3
@@ -39,6 +43,7 @@ class Weighting(NamedTuple):
     coefficients: Array
     notes: list[str | None]
     effective_count: float  # this many equal updates would leave the same noise
+    squared_norm_max: float | None = None  # of the sum; see `limit_step`
 
 
 def compute_score(policy: Policy, record: TrainingRecord) -> float:
@@ -76,7 +81,59 @@ def compute_model_norm(model: Model, weights: Weights) -> float:
 def weight_updates(
     policy: Policy, summaries: Sequence[UpdateSummary], model_norm: float
 ) -> Weighting:
-    """`model_norm` is `compute_model_norm` of the weights that the updates were trained from."""
+    """`model_norm` is `compute_model_norm` of the weights that the updates were trained from.
+
+    The sum of the pooled updates is added to the average of the others.
+    """
+    pooled = [index for index, item in enumerate(summaries) if item.record.is_pooled]
+    if not pooled:
+        return _average_updates(policy, summaries, model_norm)
+    # A variant's next alignment would undo the labels' step, so only its founders' counts.
+    is_overruling = any(summaries[index].norm for index in pooled)
+    averaged = [
+        index
+        for index, record in enumerate(item.record for item in summaries)
+        if not record.is_pooled
+        if record.is_novel or not (is_overruling and record.unlabelled_count)
+    ]
+    others = [summaries[index] for index in averaged]
+    parts = [(pooled, _pool_updates([summaries[index] for index in pooled], others))]
+    parts += [(averaged, _average_updates(policy, others, model_norm))] if others else []
+    weights, coefficients = np.zeros((2, len(summaries)))
+    notes: list[str | None] = ["overruled_by_labels"] * len(summaries)
+    for indices, part in parts:
+        weights[indices], coefficients[indices] = part.weights, part.coefficients
+        for index, note in zip(indices, part.notes, strict=True):
+            notes[index] = note
+    has_average = any(item.norm or item.statistics_norm for item in others)
+    limit = None if has_average else parts[0][1].squared_norm_max
+    return Weighting(_normalize_sum(weights), coefficients, notes, 1.0, limit)
+
+
+def _pool_updates(summaries: Sequence[UpdateSummary], others: Sequence[UpdateSummary]) -> Weighting:
+    """Each box has applied the rate for its own labels. Replace that by the rate for all."""
+    counts = np.array([max(sum(item.record.example_counts), 1) for item in summaries], float)
+    own_rates = np.array([compute_rate(count) for count in counts])
+    norms = np.array([item.norm for item in summaries]) / own_rates
+    typical_norms, norm_max = norms / np.sqrt(counts), np.inf
+    if norms.any():
+        typical_norm = np.quantile(typical_norms[norms > 0], 0.9, method="lower")
+        norm_max = _POOLED_NORM_RATIO_MAX * typical_norm
+    norm_factors = _compute_clip_factors(typical_norms, norm_max)
+    factors = _compute_clip_factors(counts, _get_score_max(counts))
+    lengths = norms * norm_factors * factors
+    factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
+    other_counts = np.array([sum(item.record.example_counts) for item in others], float)
+    label_count = float(counts @ factors + other_counts.sum())
+    rates = compute_rate(label_count) * factors * norm_factors
+    notes = _list_notes([item.record for item in summaries], factors, norm_factors)
+    limit = compute_squared_norm_max(label_count, float(np.square(rates * norms).sum()))
+    return Weighting(_normalize_sum(counts * factors), rates / own_rates, notes, 1.0, limit)
+
+
+def _average_updates(
+    policy: Policy, summaries: Sequence[UpdateSummary], model_norm: float
+) -> Weighting:
     records = _fill_label_fractions([summary.record for summary in summaries])
     scores = np.array([compute_score(policy, record) for record in records])
     is_overruled = _find_overruled_updates(summaries, scores)
@@ -94,11 +151,7 @@ def weight_updates(
     score_factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
     weights = _normalize_sum(scores * score_factors)
     coefficients = weights * norm_factors
-    notes = [None if record.step_count else "no_compute" for record in records]
-    for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
-        for index in np.flatnonzero(factors < NOTED_FACTOR_MAX):
-            if records[index].step_count:
-                notes[index] = note
+    notes = _list_notes(records, score_factors, norm_factors)
     for index in np.flatnonzero(is_overruled):
         notes[index] = "overruled_by_labels"
     shares = _normalize_sum(coefficients * norms)
@@ -112,6 +165,17 @@ def average_task_weights(
     """Each update's weights count equally, whatever their sum."""
     sums = np.sum([_normalize_sum(np.array(item)) for item in task_weights], axis=0)
     return tuple(_normalize_sum(sums if sums.any() else np.ones(task_count)).tolist())
+
+
+def _list_notes(
+    records: Sequence[TrainingRecord], score_factors: Array, norm_factors: Array
+) -> list[str | None]:
+    notes = [None if record.step_count else "no_compute" for record in records]
+    for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
+        for index in np.flatnonzero(factors < NOTED_FACTOR_MAX).tolist():
+            if records[index].step_count:
+                notes[index] = note
+    return notes
 
 
 def _fill_label_fractions(records: list[TrainingRecord]) -> list[TrainingRecord]:

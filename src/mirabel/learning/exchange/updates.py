@@ -58,6 +58,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     signature: Annotated[bytes, msgspec.Meta(max_length=256)] = b""
     is_late: bool = False  # its labels are for a drift that has ended on this box
     invitation_probability: Probability = 1.0  # see `scheduling.cohorts`
+    is_pooled: bool = False  # see `learning.training.pooled_steps`
 
     @property
     def is_novel(self) -> bool:

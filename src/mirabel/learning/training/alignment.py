@@ -100,7 +100,7 @@ class Aligner:
             self._frames.add_frames(frames[-2 * BATCH_SIZE :], contrast_min)
 
     def apply_estimate(self, estimate: Estimate, weights: Weights) -> None:
-        """Set `weights` to the aligned stable model, but keep this round's steps on labels."""
+        """Set `weights` to the aligned stable model."""
         for name in self._model.parameter_shapes if self.has_labelled_base else ():
             weights[name][...] = self._stable[name]
         for name, change in zip(_STATISTIC_NAMES, estimate.changes, strict=True):

@@ -16,6 +16,7 @@ from mirabel.learning.training.alignment import Aligner, Estimate
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
 from mirabel.learning.training.optimizer import create_optimizer
+from mirabel.learning.training.pooled_steps import STEP_FRAME_COUNT, PooledSteps
 from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recentering
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
@@ -32,15 +33,13 @@ _DRIFT_PRIORITY = 3.0
 # More new examples than this share the extra epochs, so that a round's steps last until its end.
 _DRIFT_EXAMPLE_COUNT = 40
 # In a drift of the inputs, fewer labelled frames give worse statistics than alignment does.
-_STATISTICS_FRAME_COUNT_MIN = 64
+_STATISTICS_FRAME_COUNT_MIN = 32
 # With no alignment, so few help only a model that errs this often; the alarm may be false.
 _STATISTICS_ERROR_RATE_MIN = 0.3
-# Of the optimiser's step, for a full batch with frozen statistics. A smaller batch gets its share.
-_FROZEN_STEP_FRACTION = 0.1
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
 
-# "frozen" trains on labels and leaves the running statistics. "alignment" has no labels.
-StepKind = Literal["labels", "frozen", "alignment"]
+# An update has steps of one kind. "pooled" is for few labels, and "alignment" for none.
+StepKind = Literal["labels", "pooled", "alignment"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,6 +47,7 @@ class Step:
     units: float
     batch: Batch
     kind: StepKind = "labels"
+    sequences: tuple[int, int] = (0, 0)  # a pooled step has the labels after one, up to the other
 
 
 class Progress(NamedTuple):
@@ -63,12 +63,14 @@ class _Round:
     base_version: int
     trajectory: Trajectory
     task_weight_sums: Array
+    start_sequence: int  # of the newest label that preceded the round
     end_sequence: int = 0  # of the newest label that preceded a step
     spent_credit: float = 0.0
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
     lacks_compute: bool = False  # so it has an update even with no step
     estimate: Estimate | None = None  # of the alignment that the weights hold
+    pooled_steps: PooledSteps | None = None
     has_batch_statistics: bool = False  # steps on labels have set the running statistics
 
     def restart_steps(self, shifts: Weights) -> None:
@@ -77,7 +79,7 @@ class _Round:
         self.task_weight_sums[:] = 0
         self.spent_credit = 0.0
         self.lacks_compute = self.has_batch_statistics = False
-        self.estimate = None
+        self.estimate = self.pooled_steps = None
 
 
 class LocalLearner:
@@ -106,6 +108,8 @@ class LocalLearner:
         self._is_stable = True  # whether the base is the stable model
         self._drifted_cameras = frozenset[tuple[int, float]]()
         self._is_alarmed = False
+        self.is_founding = False  # whether an update would found a variant, whatever its base
+        self.is_late = False  # as in `TrainingRecord`
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
         if self._settings.enabled:
             # A PyTorch backbone counts its operations once, which takes about 2 s. In the first
@@ -119,7 +123,9 @@ class LocalLearner:
     @property
     def is_awaiting_alignment(self) -> bool:
         """Whether the box has a new drift and no update, but may soon have one."""
-        is_new = bool(self._drifted_cameras) and self._is_alarmed and self.get_progress() is None
+        progress = self.get_progress()
+        is_new = progress is None or (progress.record.is_pooled and self._prefers_alignment())
+        is_new &= bool(self._drifted_cameras) and self._is_alarmed
         return is_new and self._aligner is not None and self._aligner.expects_estimate
 
     @property
@@ -169,7 +175,7 @@ class LocalLearner:
 
     def count_untrained_examples(self) -> None:
         """Add the examples that wait for compute to the weight of this round's update."""
-        if self._round is not None:
+        if self._round is not None and self._round.pooled_steps is None:
             self._round.lacks_compute, self._round.end_sequence = True, self.labels.sequence
 
     def start_round(
@@ -193,7 +199,7 @@ class LocalLearner:
         self._optimizer.start_round()
         extrapolation = 0.0 if model.anchoring else self._settings.extrapolation
         trajectory = Trajectory(model, base_weights, extrapolation)
-        self._round = _Round(base_version, trajectory, np.zeros(model.task_count))
+        self._round = _Round(base_version, trajectory, np.zeros(model.task_count), labels.sequence)
         self._is_stable = is_stable
         if self._aligner is not None:
             self._aligner.start_round(base_weights, is_stable)
@@ -239,14 +245,17 @@ class LocalLearner:
         settings, costs = self._settings, self._costs
         if step := self.plan_alignment(now_s):
             return step
-        if self._round is None or self._sample_credit < settings.batch_size:
+        if self._round is None:
+            return None
+        if self._aligner is not None and self._has_few_frames(self._round, now_s):
+            return self._plan_pooled_step(self._round)
+        if self._sample_credit < settings.batch_size:
             return None
         slots = self._store.find_recent_slots(now_s)
         self._sample_credit = min(self._sample_credit, self._epoch_counts.max() * len(slots))
         if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
             return None
-        weights, kind = self._round.trajectory.weights, self._choose_kind(self._round, slots)
-        batch = self._draw_batch(weights, slots, now_s, kind)
+        batch = self._draw_batch(self._round.trajectory.weights, slots, now_s)
         if batch is None:
             return None
         units = self._recenter_model(self._round, slots)
@@ -254,15 +263,17 @@ class LocalLearner:
             self._model, costs, len(batch.inputs), self._uncharged_operations
         )
         self._uncharged_operations.total = 0.0
-        return Step(units, batch, kind)
+        return Step(units, batch)
 
     def plan_alignment(self, now_s: float) -> Step | None:
-        """Labels overrule alignment: many on this box, or any that the base has learned."""
+        """A new drift is aligned first. Then labels overrule that: on this box, or in the base."""
         aligner, state = self._aligner, self._round
         if not (aligner and state and self._drifted_cameras) or state.has_batch_statistics:
             return None
+        if len(self.labels) and not self._prefers_alignment():
+            return None
         frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
-        has_new_drift = self._is_alarmed and frame_count == 0
+        has_new_drift = self._is_alarmed and (frame_count == 0 or self.is_founding)
         if frame_count >= _STATISTICS_FRAME_COUNT_MIN or (
             aligner.has_labelled_base and not has_new_drift
         ):
@@ -282,20 +293,17 @@ class LocalLearner:
                 self._aligner.run_pass()
             self._apply_estimate(self._round, self._aligner)
             return
-        if step.kind == "labels" and self._aligner and not self._round.has_batch_statistics:
+        if step.kind == "pooled":
+            self._run_pooled_step(self._round, step)
+            return
+        if self._aligner and not self._round.has_batch_statistics:
             if self._round.estimate or self.step_count:  # those steps assumed other statistics
                 self._restart_steps(self._round)
             self._round.has_batch_statistics = True
         trajectory, optimizer = self._round.trajectory, self._optimizer
         with np.errstate(all="ignore"):
             gradients, error = self._compute_gradients(self._round, step)
-            previous = trajectory.vector.copy() if step.kind == "frozen" else None
             optimizer.apply_step(trajectory.weights, gradients, error)
-        if previous is not None:
-            share = len(step.batch.inputs) / self._settings.scales.batch_size
-            trajectory.vector[:] = previous + _FROZEN_STEP_FRACTION * share * (
-                trajectory.vector - previous
-            )
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         credit = max(self._settings.batch_size, len(step.batch.labels))
         self._sample_credit -= credit
@@ -319,10 +327,12 @@ class LocalLearner:
             step_count + pass_count,
             state.base_version,
             unlabelled_count=frame_count,
+            is_pooled=state.pooled_steps is not None,
         )
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
         is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
+        is_correct &= state.pooled_steps is None
         is_zero = (is_correct or step_count == 0) and state.estimate is None
         parameters = state.trajectory.vector[: 0 if is_zero else None]
         return Progress(record, self.labels.compute_used_labels(label_count), parameters)
@@ -347,22 +357,67 @@ class LocalLearner:
     def _apply_estimate(self, state: _Round, aligner: Aligner) -> None:
         if aligner.estimate is state.estimate:
             return
-        if aligner.estimate is None:
-            self._restart_steps(state)
-        else:
+        self._restart_steps(state)
+        if aligner.estimate is not None:
             aligner.apply_estimate(aligner.estimate, state.trajectory.weights)
             state.estimate = aligner.estimate
 
-    def _choose_kind(self, state: _Round, slots: Array) -> StepKind:
-        """Where alignment or a variant supplies the statistics, one label is enough for a step."""
-        if self._aligner is None or state.has_batch_statistics:
-            return "labels"
-        frame_count_min = 0 if self._is_stable else self._settings.scales.batch_size // 2
+    def _prefers_alignment(self) -> bool:
+        """If so, few labels wait for the variant, in whose statistics their steps are valid."""
+        return self._is_stable or self.is_founding
+
+    def _has_few_frames(self, state: _Round, now_s: float) -> bool:
+        """Whether the labelled frames would give worse statistics than the base or alignment."""
+        if state.has_batch_statistics:
+            return False
+        frame_count_min = self._settings.scales.batch_size // 2
         counts, wrong_counts = self.labels.count_by_task(len(self.labels))
         is_mostly_right = sum(wrong_counts) < _STATISTICS_ERROR_RATE_MIN * sum(counts)
-        if self._drifted_cameras and (state.estimate or not self._is_stable or is_mostly_right):
+        if (self.is_late and not self._is_stable) or (
+            self._drifted_cameras and (state.estimate or not self._is_stable or is_mostly_right)
+        ):
             frame_count_min = _STATISTICS_FRAME_COUNT_MIN
-        return "frozen" if self._store.count_frames(slots) < frame_count_min else "labels"
+        return self._store.count_frames(self._store.find_recent_slots(now_s)) < frame_count_min
+
+    def _plan_pooled_step(self, state: _Round) -> Step | None:
+        """Each unused label is in one step."""
+        if state.estimate and self._prefers_alignment():
+            return None
+        # A drift's first labels wait a round for more. A weak variant would end the early rounds.
+        is_new = self.is_founding and not self.is_late
+        if is_new and self.labels.count_labels(state.start_sequence) == 0:
+            return None
+        start = state.end_sequence if state.pooled_steps else 0
+        positions, sequences = self.labels.list_labels(start)
+        frames = self._store.read_frames(positions, STEP_FRAME_COUNT, self._task_priorities)
+        if frames is None or (start == 0 and self._is_one_scene(state, positions)):
+            return None
+        batch, index = frames
+        units = compute_step_units(self._model, self._costs, len(batch.inputs), OperationCounter())
+        return Step(units, batch, "pooled", (start, int(sequences[index])))
+
+    def _is_one_scene(self, state: _Round, positions: Array) -> bool:
+        """Whether several requests have labels, and all show a covered lens or a frozen frame."""
+        frames = self._store.read_frames(positions, len(positions), self._task_priorities)
+        if frames is None or np.bincount(frames[0].task_indices).max() < 2:
+            return False
+        return not _has_variation(state.trajectory.weights, frames[0].inputs)
+
+    def _run_pooled_step(self, state: _Round, step: Step) -> None:
+        model, trajectory = self._model, state.trajectory
+        start, end = step.sequences
+        if (steps := state.pooled_steps) is None:
+            if start:  # the steps before it have been discarded
+                return
+            self._restart_steps(state)
+            steps = PooledSteps(model, trajectory.base_weights, self._settings.scales)
+        with np.errstate(all="ignore"):
+            steps.add_batch(step.batch)
+        state.pooled_steps, state.end_sequence = steps, end
+        delta = steps.compute_delta(self.labels.count_labels(end))
+        trajectory.vector[:] = model.flatten_parameters(trajectory.base_weights) + delta
+        trajectory.record_step()
+        state.task_weight_sums += self._task_weights
 
     def _count_update_labels(self) -> int:
         """Return how many of the oldest unused labels this round's update counts."""
@@ -371,7 +426,8 @@ class LocalLearner:
             return 0
         label_count = self.labels.count_labels(state.end_sequence)
         credit = self._sample_credit
-        if state.lacks_compute or not self._has_drift_epochs or credit < self._settings.batch_size:
+        is_complete = state.lacks_compute or state.pooled_steps is not None
+        if is_complete or not self._has_drift_epochs or credit < self._settings.batch_size:
             return label_count
         # The round ends before a drift's epochs do. An update needs a label, so the remaining
         # epochs keep their share of the labels. Otherwise one step would use up a whole batch.
@@ -395,9 +451,7 @@ class LocalLearner:
         counter.add_operations(element_count=3 * model.parameter_count)
         return compute_step_units(model, self._costs, PASS_ROW_COUNT, OperationCounter())
 
-    def _draw_batch(
-        self, weights: Weights, slots: Array, now_s: float, kind: StepKind
-    ) -> Batch | None:
+    def _draw_batch(self, weights: Weights, slots: Array, now_s: float) -> Batch | None:
         if self._model.anchoring is None:
             priorities = self._task_priorities * self._drift_priorities
             return self._store.draw_batch(slots, priorities, now_s)
@@ -408,20 +462,17 @@ class LocalLearner:
                 weights[scales.ANCHOR_LABELS],
             )
         batch = self._store.draw_frames(
-            slots, batch_size, self._task_priorities, anchor_labels, now_s, kind == "labels"
+            slots, batch_size, self._task_priorities, anchor_labels, now_s
         )
-        if kind == "frozen":
-            return batch
         # A covered lens or a frozen frame has nothing to learn, and no usable statistics.
-        variation_min = weights[scales.ANCHOR_VARIATION][0] / scales.DEVIATION_RATIO_MAX
-        return batch if batch and scales.measure_variation(batch.inputs) > variation_min else None
+        return batch if batch and _has_variation(weights, batch.inputs) else None
 
     def _compute_gradients(self, state: _Round, step: Step) -> BatchGradient:
         if self._model.anchoring is None:
             return compute_gradients(self._model, state.trajectory.weights, step.batch)
         if state.scale_gradients is None:
             state.scale_gradients = ScaleGradients(self._model, state.trajectory.weights)
-        return state.scale_gradients.compute_gradients(step.batch, step.kind == "frozen")
+        return state.scale_gradients.compute_gradients(step.batch)
 
     def _update_drifted_tasks(self, now_s: float) -> None:
         settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)
@@ -431,6 +482,11 @@ class LocalLearner:
         self._epoch_counts = settings.epoch_count_max + is_drifted * extra_epoch_counts
         if settings.use_task_weights:
             self._drift_priorities[:] = np.where(is_drifted, _DRIFT_PRIORITY, 1)
+
+
+def _has_variation(weights: Weights, inputs: Array) -> bool:
+    variation_min = float(weights[scales.ANCHOR_VARIATION][0]) / scales.DEVIATION_RATIO_MAX
+    return scales.measure_variation(inputs) > variation_min
 
 
 def encode_delta(

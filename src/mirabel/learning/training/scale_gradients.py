@@ -25,7 +25,8 @@ class ScaleGradients:
     def compute_gradients(self, batch: Batch, is_frozen: bool = False) -> BatchGradient:
         """A running statistic's gradient is its excess over the batch's.
 
-        With `is_frozen`, the pass uses the running statistics, and they get no gradient.
+        With `is_frozen`, the pass uses the running statistics, and they get no gradient. The
+        error is then the mean over the labels of their squared errors, each at most 1.
         """
         model, weights = self._model, self._weights
         _, task_indices, labels, rows, loss_weights = batch
@@ -38,8 +39,10 @@ class ScaleGradients:
         features = forward.features if rows is None else forward.features[rows]
         probabilities = model.classify_features(weights, features, task_indices)
         errors = model.compute_interval_errors(probabilities, labels, task_indices)
+        squares = np.minimum(np.square(errors).sum(axis=1), 1)
         if loss_weights is not None:
             errors *= loss_weights[:, None]
+            squares *= loss_weights
         errors /= len(errors)
         logit_gradients = model.scatter_logits(errors, task_indices)
         if rows is not None:
@@ -55,7 +58,8 @@ class ScaleGradients:
             HEAD_WEIGHT: forward.features.T @ logit_gradients,
             HEAD_BIAS: logit_gradients.sum(axis=0),
         }
-        if not is_frozen:
-            gradients[scales.RUNNING_MEAN] = mean - forward.mean
-            gradients[scales.RUNNING_LOG_DEVIATION] = log_deviation - forward.log_deviation
+        if is_frozen:
+            return BatchGradient(gradients, float(squares.mean()))
+        gradients[scales.RUNNING_MEAN] = mean - forward.mean
+        gradients[scales.RUNNING_LOG_DEVIATION] = log_deviation - forward.log_deviation
         return BatchGradient(gradients, float(np.abs(errors).sum()) / 2)

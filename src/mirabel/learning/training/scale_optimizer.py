@@ -7,7 +7,7 @@ import numpy as np
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import FloatArray, Gradients, Weights
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
-from mirabel.learning.policy.settings import TrainingSettings
+from mirabel.learning.policy.settings import ScaleSettings, TrainingSettings
 from mirabel.learning.training import adam
 from mirabel.learning.training.gradients import expand_gradient
 from mirabel.learning.training.operations import OperationCounter
@@ -54,6 +54,11 @@ class ScaleOptimizer:
             return settings.learning_rate
         if name not in (HEAD_WEIGHT, HEAD_BIAS):
             return settings.scales.learning_rate
-        deviations = [weights[HEAD_WEIGHT][:, columns].std() for columns in model.head_slices]
-        rates: FloatArray = np.repeat(deviations, model.class_counts)
-        return rates * settings.scales.head_learning_rate
+        return compute_head_rates(model, weights, settings.scales)
+
+
+def compute_head_rates(model: Model, weights: Weights, settings: ScaleSettings) -> FloatArray:
+    """Return the learning rate of each logit."""
+    deviations = [weights[HEAD_WEIGHT][:, columns].std() for columns in model.head_slices]
+    rates: FloatArray = np.repeat(deviations, model.class_counts)
+    return rates * settings.head_learning_rate

@@ -187,11 +187,10 @@ class ExampleStore:
         task_weights: Array,
         anchor_labels: Array | None,
         now_s: float,
-        needs_statistics: bool = True,
     ) -> Batch | None:
         """Return distinct frames with all of their labels, in the class mix of `anchor_labels`.
 
-        Return `None` if the batch `needs_statistics`, and there are too few frames for them.
+        Return `None` if there are too few frames for the batch's statistics.
         """
         if self.count_frames(recent_slots) < batch_size // 2:
             history_slots = self._find_history_slots(batch_size // 2, now_s)
@@ -205,7 +204,7 @@ class ExampleStore:
         labels[self._task_indices[slots], frames] = self._labels[slots]
         is_replayed = first_indices >= len(recent_slots)
         recent, replayed = np.flatnonzero(~is_replayed), np.flatnonzero(is_replayed)
-        if needs_statistics and len(recent) < batch_size // 2:
+        if len(recent) < batch_size // 2:
             return None
         weights = np.ones(len(recent))
         if anchor_labels is not None:
@@ -217,6 +216,26 @@ class ExampleStore:
         inputs = self._read_inputs(slots[first_indices[frames]])
         loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()
         return Batch(inputs, task_indices, labels[task_indices, frames[rows]], rows, loss_weights)
+
+    def read_frames(
+        self, positions: Array, frame_count_max: int, task_weights: Array
+    ) -> tuple[Batch, int] | None:
+        """Return the first frames of the labels at `positions`, and the index of its last label."""
+        ring_slots = np.flatnonzero(self._times_s[: self._ring_capacity] > -np.inf)
+        _, matches, indices = np.intersect1d(
+            self._positions[ring_slots], positions, return_indices=True
+        )
+        if len(indices) == 0:
+            return None
+        slots, indices = ring_slots[matches[indices.argsort()]], np.sort(indices)
+        is_first = np.diff(self._frame_keys[slots], prepend=~self._frame_keys[slots[0]]) != 0
+        rows = is_first.cumsum() - 1
+        count = int(rows.searchsorted(frame_count_max))
+        inputs, slots = self._read_inputs(slots[is_first][:frame_count_max]), slots[:count]
+        task_indices = self._task_indices[slots].astype(np.intp)
+        loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()
+        batch = Batch(inputs, task_indices, self._labels[slots], rows[:count], loss_weights)
+        return batch, int(indices[count - 1])
 
     def _find_recent_ring_rows(self, now_s: float) -> Array:
         times_s = self._times_s[: self._ring_capacity]

@@ -114,6 +114,11 @@ class UnusedLabels:
     def count_labels(self, sequence_max: int) -> int:
         return int(self._rows["sequence"].searchsorted(sequence_max, "right"))
 
+    def list_labels(self, sequence: int) -> tuple[Array, Array]:
+        """Return the positions and the sequences of the labels after `sequence`."""
+        rows = self._rows[self.count_labels(sequence) :]
+        return rows["position"], rows["sequence"]
+
     def compute_used_labels(self, label_count: int) -> UsedLabels:
         """Return `used` as it would be once the first `label_count` labels are used up."""
         if label_count == 0:

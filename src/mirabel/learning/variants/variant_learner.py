@@ -30,7 +30,7 @@ from mirabel.learning.variants.trials import (
 )
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
-from mirabel.scheduling.detection import ALARM_SCORE
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
 # The agent and the trainer read the clock separately for one group of labels.
 _CLOCK_ERROR_S = 0.02
@@ -159,6 +159,8 @@ class VariantLearner:
             self._learner.defer_restored_examples(np.array(self._earlier_positions))
             self._earlier_positions = []
         self._learner.set_input_drift(focus.drifted_cameras, focus.is_alarmed)
+        self._learner.is_founding = max(focus.drift_scores, default=0) >= CERTAIN_SCORE
+        self._learner.is_late = focus.is_late
         for task, onset_s in enumerate(focus.onsets_s[: self._model.task_count]):
             if task in self._list_excluded_tasks():
                 self._learner.discard_examples(task, math.inf)

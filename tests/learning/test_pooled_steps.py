@@ -1,0 +1,92 @@
+"""Labels that are spread thinly over boxes, from their steps to the committed variant."""
+
+import numpy as np
+import pytest
+
+from mirabel.learning.exchange.updates import decode_update, replace_record, scale_update
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.model import scales
+from tests.support.alignment import FOG, ON_VARIANT, Fleet, create_frames
+from tests.support.scales import list_examples, measure_errors
+
+
+def create_tinted_frames(row_count, seed):
+    """The fog's variant takes most untinted frames of these for tinted frames."""
+    data = create_frames(row_count, seed, has_fog=True)
+    data.inputs[..., 0] += 3
+    return data
+
+
+def create_fleet(box_count):
+    fleet = Fleet(box_count)
+    fleet.close_round({str(index): fleet.train_box(index) for index in range(3)})
+    return fleet
+
+
+def train_boxes(fleet, data, box_count):
+    updates = {}
+    for index, rows in enumerate(np.array_split(np.arange(len(data)), box_count)):
+        learner = fleet.learners[index]
+        learner.start_round(fleet.base.weights[1], fleet.base.version, 1)
+        learner.set_focus(ON_VARIANT)
+        learner.add_examples(list_examples(data.select_rows(rows)), 1.0)
+        while step := learner.plan_step(1.0):
+            learner.run_step(step)
+        updates[str(index)] = learner.build_update()
+    return updates
+
+
+def measure_step(fleet, updates):
+    before = fleet.model.flatten_parameters(fleet.base.weights[1])
+    assert fleet.close_round(updates).counted.keys() == updates.keys()
+    return fleet.model.flatten_parameters(fleet.base.weights[1]) - before
+
+
+@pytest.mark.parametrize("box_count", [3, 48])
+def test_labels_teach_the_variant_however_they_are_spread(box_count):
+    fleet, test_data = create_fleet(box_count), create_tinted_frames(400, 0)
+    before = measure_errors(fleet.model, fleet.base.weights[1], test_data)
+    for seed in (1, 2):
+        measure_step(fleet, train_boxes(fleet, create_tinted_frames(48, seed), box_count))
+    after = measure_errors(fleet.model, fleet.base.weights[1], test_data)
+    assert after.mean() < before.mean() / 2
+
+
+def test_step_grows_with_the_boxes_that_have_one_label_each():
+    norms = []
+    for box_count in (6, 48):
+        fleet = create_fleet(box_count)
+        updates = train_boxes(fleet, create_tinted_frames(box_count, 1), box_count)
+        norms.append(np.linalg.norm(measure_step(fleet, updates)))
+    assert norms[1] > 1.3 * norms[0] > 0
+
+
+def test_labels_overrule_the_alignment_of_other_boxes():
+    fleet = create_fleet(6)
+    statistics = fleet.base.weights[1][scales.RUNNING_MEAN]
+    result = fleet.run_round([2, 2, 2, 0, 0, 0], has_wrong_labels=True)
+    assert [item.weight > 0 for item in result.counted.values()] == [True] * 3 + [False] * 3
+    assert np.array_equal(fleet.base.weights[1][scales.RUNNING_MEAN], statistics)
+
+
+@pytest.mark.parametrize("claim", ["length", "count"])
+def test_one_box_cannot_make_up_the_step(claim):
+    steps = []
+    for is_faulty in (False, True):
+        fleet = create_fleet(24)
+        updates = train_boxes(fleet, create_tinted_frames(48, 1), 24)
+        key = max(updates, key=lambda x: np.abs(decode_update(fleet.model, updates[x])[1]).sum())
+        if is_faulty:
+            updates[key] = scale_update(fleet.model, updates[key], -1000)
+            if claim == "count":
+                updates[key] = replace_record(updates[key], example_counts=(10**6, 10**6))
+        steps.append(measure_step(fleet, updates))
+    assert np.linalg.norm(steps[1] - steps[0]) < 0.5 * np.linalg.norm(steps[0])
+
+
+def test_labels_found_a_variant_if_there_is_nothing_to_align():
+    fleet = Fleet(24)
+    assert not fleet.run_round([1] * 24, frames=FOG.inputs[:0]).counted  # more may follow
+    for _ in range(6):
+        fleet.run_round([1] * 24, frames=FOG.inputs[:0])
+    assert fleet.measure_error(1) < 0.2 < 0.5 < fleet.measure_error(STABLE)
