@@ -16,6 +16,7 @@ import numpy as np
 
 from benchmarks.photographs import unlabelled
 from benchmarks.photographs.further_drifts import SIDE
+from benchmarks.photographs.ordinary_fedavg import BATCH_SIZE, Network
 from benchmarks.photographs.unlabelled import POLICY, draw_fleet_frames, draw_frames, measure_error
 from mirabel.harness.data.sources import MosaicSource, Part
 from mirabel.learning.aggregation.aggregation import sum_updates
@@ -65,6 +66,38 @@ def draw_examples(drift, box_index, frame_count, round_index):
     return Examples(data.inputs[frames], tasks, labels, ones > 0, ones, ones)
 
 
+def run_fedavg(drift, spread, learning_rate, step_count):
+    """The ordinary stack's training, on the same labels. A batch needs two frames."""
+    (box_count, frame_count, round_count), weights = spread, MODEL.fold_weights(WEIGHTS)
+    for round_index in range(round_count if frame_count > 1 else 0):
+        results = []
+        for index in range(round_index * box_count, (round_index + 1) * box_count):
+            data = draw_frames(drift, 100 + index, Part.LABELLED_REQUESTS, frame_count, round_index)
+            network, labels = Network(MODEL.spec, weights), np.stack(data.labels, axis=1)
+            generator = np.random.default_rng(index)
+            for step in range(step_count):
+                rows = generator.permutation(frame_count)[:BATCH_SIZE]
+                rate = learning_rate * (1 - step / step_count)
+                network.run_step(data.inputs[rows], labels[rows], rate)
+            results.append(network.get_weights())
+        names = [name for name, tensor in results[0].items() if tensor.dtype == np.float32]
+        weights = weights | {key: np.mean([item[key] for item in results], 0) for key in names}
+    return weights
+
+
+def measure_fedavg(drift):
+    test_data = draw_fleet_frames(drift, Part.UNLABELLED_REQUESTS, ARGUMENTS.test_frames)
+    errors = {}
+    for spread, setting in itertools.product(ARGUMENTS.spreads, ARGUMENTS.fedavg):
+        rate, step_count = setting.split(",")
+        weights = run_fedavg(drift, map(int, spread.split("x")), float(rate), int(step_count))
+        errors[f"{spread} {setting}"] = measure_error(
+            MODEL.replace_anchoring(None), weights, test_data
+        )
+    print(json.dumps({"drift": drift, **errors}), flush=True)
+    return errors
+
+
 def run_drift(drift):
     test_data = draw_fleet_frames(drift, Part.UNLABELLED_REQUESTS, ARGUMENTS.test_frames)
     first = BaseVersion(1, CLOSER.create_table(WEIGHTS), {STABLE: WEIGHTS})
@@ -93,6 +126,7 @@ if __name__ == "__main__":
     parser.add_argument("drifts", nargs="+")
     parser.add_argument("--spreads", nargs="+", default=["3x67x1", "200x1x1", "10x1x20"])
     parser.add_argument("--one-task", action="store_true", help="a frame has one task's label")
+    parser.add_argument("--fedavg", nargs="+", metavar="RATE,STEPS", help="run that instead")
     parser.add_argument("--test-frames", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=31)
     parser.add_argument("--processes", type=int, default=4)
@@ -101,5 +135,5 @@ if __name__ == "__main__":
     MODEL, WEIGHTS = unlabelled.load_anchored_model()
     CLOSER = RoundCloser(MODEL, POLICY, None, 1)
     with multiprocessing.get_context("fork").Pool(ARGUMENTS.processes) as pool:
-        rows = pool.map(run_drift, ARGUMENTS.drifts, 1)
+        rows = pool.map(measure_fedavg if ARGUMENTS.fedavg else run_drift, ARGUMENTS.drifts, 1)
     print(json.dumps({key: round(np.mean([row[key] for row in rows]), 2) for key in rows[0]}))
