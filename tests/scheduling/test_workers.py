@@ -92,3 +92,10 @@ def test_reservation_has_every_worker():
     assert core.start_batch(0.008) is None
     core.finish_batch(0.0, 0.02)
     assert list_requests(core.start_batch(0.02)) == ["after"]
+
+
+def test_repair_after_a_stall_keeps_whole_batches():
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.002, 0.001, 4))
+    while not core.submit("request", (0,), 1, 0.0, DEADLINE_S, 0.0):
+        pass
+    assert min(core.start_batch(0.04).row_count for _ in range(4)) > 10

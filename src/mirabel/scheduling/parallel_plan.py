@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from collections.abc import Callable
 
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.plan import Batch, Plan, R
@@ -15,11 +16,26 @@ class ParallelPlan(Plan[R]):
         """The caller keeps `running` current."""
         super().__init__(latency, batch_rows_max)
         self._running = running
+        self._is_repairing = False
 
     def limit_duration(self, duration_s: float) -> None:
         super().limit_duration(duration_s)
-        if duration_s == math.inf:
-            self._full_s *= _FULL_FACTOR
+        self._duration_max_s = min(duration_s, _FULL_FACTOR * self._full_s)
+
+    def compute_room(self, batch: Batch[R], row_count: int) -> float:
+        """It uses the present speed, since busy cores slow each other."""
+        if batch.is_closed or batch.row_count + row_count > self.batch_rows_max:
+            return 0.0
+        if not batch.entries:
+            return math.inf
+        return self._duration_max_s - self._latency.predict_work(batch.row_count, batch.decode_s)
+
+    def repair(self, compute_margin: Callable[[float], float], start_s: float) -> list[R]:
+        """An idle worker gets a whole batch here, or each repair would start a single row."""
+        self._is_repairing = True
+        expired = super().repair(compute_margin, start_s)
+        self._is_repairing = False
+        return expired
 
     def find_batch(
         self, row_count: int, start_s: float, work_s: float, joining_s: float = 0.0
@@ -29,7 +45,7 @@ class ParallelPlan(Plan[R]):
             finish_s = self._assign_batch(batch, free_times_s)
         if (
             self.batches
-            and free_times_s[0] > start_s  # an idle worker takes it at once
+            and (free_times_s[0] > start_s or self._is_repairing)  # or else a worker is idle
             and finish_s + work_s + joining_s <= self.batches[-1].due_s
             and self.compute_room(self.batches[-1], row_count) > 0.0
         ):
