@@ -15,12 +15,14 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol import failures
 from mirabel.coordinator.protocol import replica as replica_module
 from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.replication import health
 from mirabel.coordinator.rounds import round_timer
 from mirabel.coordinator.storage import disk, monitored_disk
 from mirabel.coordinator.storage.spool import CompleteFile
 from tests.support.commands import invoke_command
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
+from tests.support.round_ends import shorten_round
 from tests.support.waiting import wait_until_async
 
 
@@ -190,3 +192,16 @@ async def test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes(
         await commit_round(follower, urls, lambda patch: fail_sums(patch, follower))
         await commit_round(follower, urls, lambda patch: fail_sums(patch, leader))
         await commit_round(follower, urls, block_outbound_calls)
+
+
+@pytest.mark.parametrize("is_closing", [False, True])
+async def test_stuck_closer_shows_in_the_status(tmp_path, monkeypatch, is_closing):
+    monkeypatch.setattr(round_timer, "STALL_DURATION_MAX_S", 0.3)
+    if is_closing:
+        monkeypatch.setattr(Rounds, "close_round", lambda *_: asyncio.sleep(1000))
+    else:
+        monkeypatch.setattr(round_timer.ClosingRule, "should_close", lambda *_: False)
+    async with run_embedded_replica(tmp_path) as replica:
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await wait_until_async(lambda: shorten_round(replica, 1))
+        await wait_for_health(replica, 503, "the close has run" if is_closing else "has waited")

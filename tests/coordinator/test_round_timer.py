@@ -17,7 +17,7 @@ from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.replication.health import is_close_overdue
 from mirabel.coordinator.replication.heartbeat import Heartbeat
-from mirabel.coordinator.rounds.closing_rule import UploadActivity
+from mirabel.coordinator.rounds.closing_rule import ClosingRule, RoundProgress, UploadActivity
 from mirabel.coordinator.rounds.roster import Roster, get_entry
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S
@@ -92,7 +92,8 @@ class ScheduledNode(Node):
             key: [f"{key}{index}" for index in range(len(item.times_s))]
             for key, item in self._schedules.items()
         }
-        self.guidance = SimpleNamespace(roster=Roster())
+        self.guidance = SimpleNamespace(roster=Roster(), guidance=None)
+        self.aggregator, self.added_at = SimpleNamespace(gate_duration_s=0.0), -math.inf
         for key, item in self._schedules.items():
             candidacy = Candidacy(item.variant, item.weight)
             entry = get_entry(replace(REPORT, serving_variant=item.variant, candidacy=candidacy))
@@ -411,3 +412,12 @@ def test_which_boxes_round_5_expects(fields, is_early, is_expected):
     roster = Roster()
     roster.observe_entry("box", get_entry(replace(REPORT, **fields)), 0.0)
     assert ("box" in roster.list_expected(5, is_early)) == is_expected
+
+
+@pytest.mark.parametrize(("started_ids", "expected"), [((), True), (("box",), False)])
+def test_short_round_outlasts_a_stall_of_an_upload_that_has_begun(started_ids, expected):
+    activity = UploadActivity(started_box_ids=started_ids, idle_s=1.5)
+    progress = RoundProgress(
+        {"box": get_entry(REPORT)}, (), [activity], lambda _: 0, math.inf, True
+    )
+    assert ClosingRule(40.0).should_close(progress, 0.0) == expected

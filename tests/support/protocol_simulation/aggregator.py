@@ -1,6 +1,7 @@
 """An aggregator whose models list the updates that were summed, so a double count is visible."""
 
 from collections import Counter, defaultdict
+from random import Random
 
 import msgspec
 
@@ -20,9 +21,13 @@ from mirabel.learning.model.quality import Assessment
 
 
 class ListingAggregator:
-    """It founds, trains, evicts and refuses variants at random."""
+    """It founds, trains, evicts and refuses variants at random.
 
-    def __init__(self, random):
+    A summary is one byte, the inverse of its box's probability of an invitation.
+    """
+
+    def __init__(self, random, has_slow_gate=False):
+        self.gate_duration_s = 10.0 * has_slow_gate
         self._random = random
         self._presummed = defaultdict(set)
         self.gate_data_digest = None
@@ -58,10 +63,12 @@ class ListingAggregator:
         canaries = {item.variant for item in base.details.table.variants if item.canary_tag}
         numbers = sorted({STABLE, 1, 2} - canaries)
         targets = {}
-        for box_id in summaries:
+        for box_id, summary in summaries.items():
             variant = self._random.choice(numbers)
+            if self.gate_duration_s:  # a prepared step is reused only if the close plans it again
+                variant = Random(f"{base.version} {box_id}").choice([STABLE, STABLE, *numbers])
             parent = variant if variant in base.models else STABLE
-            targets.setdefault(variant, TargetPlan(parent, {})).coefficients[box_id] = 1.0
+            targets.setdefault(variant, TargetPlan(parent, {})).coefficients[box_id] = summary[0]
         return RoundPlan(targets, {}, {})
 
     def sum_updates(self, architecture, items):
@@ -78,7 +85,7 @@ class ListingAggregator:
         presummed = {
             key: self._random.choice([1, 2]) for key in sorted(self._presummed[round_number])
         }
-        residuals = Counter((term.box_id, term.digest) for term in terms)
+        residuals = Counter({(term.box_id, term.digest): term.coefficient for term in terms})
         residuals.subtract(presummed)
         partial_sum = msgspec.json.encode([(key[1], count) for key, count in presummed.items()])
         return partial_sum, [SumTerm(*key, count) for key, count in residuals.items() if count]
@@ -87,6 +94,9 @@ class ListingAggregator:
         return msgspec.json.encode(
             [term for item in partial_sums for term in msgspec.json.decode(item)]
         )
+
+    def rehearse_round(self, base, plan, totals, interruption):
+        pass
 
     def finish_round(self, base, plan, totals):
         variants = {item.variant: item for item in base.details.table.variants}
@@ -97,7 +107,9 @@ class ListingAggregator:
                 continue
             content = self._create_model(base.models[target.parent], totals[variant])
             models[variant] = NewModel(content, None, target.parent)
-            counted |= dict.fromkeys(target.coefficients, Contribution(variant, 1.0))
+            counted |= {
+                key: Contribution(variant, item) for key, item in target.coefficients.items()
+            }
             if variant not in base.models:
                 version = base.version + 1
                 variants[variant] = Variant(

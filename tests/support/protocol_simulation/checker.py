@@ -151,7 +151,8 @@ class Checker:
     def _check_model(self, manifest, base, variant, key):
         name = f"variant {variant} of round {manifest.round}"
         parent_digest = base.models.get(variant, base).model.digest
-        expected = sorted(item.digest for item in manifest.updates if item.variant == variant)
+        digests = [item.digest for item in manifest.updates if item.variant == variant]
+        expected = sorted(item for item in digests for _ in range(self.entries[item].summary[0]))
         if not expected:
             require(key.digest == parent_digest, f"{name} changed without an update")
             return
@@ -163,9 +164,9 @@ class Checker:
         name = f"the update of {box_id} in round {round_number}"
         manifest = self.manifests.get(round_number)
         require(manifest is not None, f"{name} has a receipt before its round is decided")
-        if manifest.status == "skipped" or (
-            RejectedUpdate(box_id, "validation_failed", compute_digest(payload))
-            in manifest.rejected
+        if manifest.status == "skipped" or any(
+            RejectedUpdate(box_id, reason, compute_digest(payload)) in manifest.rejected
+            for reason in ("validation_failed", "after_gate")
         ):
             listed = [(item.box_id, item.digest) for item in manifest.rejected]
             require((box_id, compute_digest(payload)) in listed, f"{name} is not in the manifest")

@@ -55,7 +55,7 @@ class Machine:
             blob_disk=self.blob_disk,
             peers=SimulatedPeers(world, self),
             metadata=metadata,
-            aggregator=ListingAggregator(world.random),
+            aggregator=ListingAggregator(world.random, world.has_slow_gate),
             get_unix_time=asyncio.get_running_loop().time,
             list_absences=lambda *_: ({}, {}),
             count_boxes_by_variant=dict,
@@ -129,6 +129,9 @@ class Machine:
             await operations.set_frozen(not head.frozen)
         else:
             head = replica.view.get_head()
+            if world.has_slow_gate:
+                await replica.rounds.prepare_stable_step(head)
+                await asyncio.sleep(random.uniform(0, ROUND_PERIOD_S / 2))
             # With no fault, a close must count whatever had been accepted when it began.
             world.checker.observe_close(head)
             await replica.rounds.close_round(head, ROUND_PERIOD_S)

@@ -13,6 +13,7 @@ from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.coordinator.protocol.recovery import Recovery
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.protocol.revocations import Revocations
+from mirabel.coordinator.protocol.stable_step import StableStep
 from mirabel.coordinator.storage.blobs import BlobStore
 from tests.support.protocol_simulation.checker import ViolationError
 from tests.support.protocol_simulation.runs import create_seeded_world
@@ -57,6 +58,12 @@ PLANTED_BUGS = {
     "sum_takes_damaged_copy": (uploads, "read_verified", "!= upload.entry.digest", "is None"),
     "sum_omits_unreadable_update": (summation, "sum_uploads", "None if unreadable else ", ""),
     "sum_ignores_residuals": (summation, "sum_uploads", "reduction[1]", "[]"),
+    "close_reuses_another_stable_sum": (
+        StableStep,
+        "replace_total",
+        "target.coefficients == self.coefficients and self._has_entries(entries)",
+        "self.entries",
+    ),
     "boot_trusts_page_cache": (BlobStore, "load_files", "self._disk.sync_files(", "list("),
     "variant_is_not_retained": (StoredVersion, "list_keys", "self.models.values()", "[self]"),
     "commit_precedes_variants": (

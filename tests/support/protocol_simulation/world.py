@@ -48,6 +48,7 @@ class World:
         self._slow_label = slow_label
         # Blobs then stay on a bare majority, so that a recovery's mistake loses one.
         self.has_sparse_copies = "successive_empty_disks" in (fault_kinds or ()) or seed % 3 == 0
+        self.has_slow_gate = seed % 5 == 4
         self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
         self._fault_kinds = fault_kinds or self._fault_kinds
         self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])
@@ -221,7 +222,8 @@ class World:
             ):
                 payload, base_version = self.random.randbytes(16), head.current.version
                 digest = compute_digest(payload)
-                entry = UploadEntry(head.round, box_id, digest, len(payload), b"", generation)
+                summary = bytes([1 + payload[0] % 3])
+                entry = UploadEntry(head.round, box_id, digest, len(payload), summary, generation)
                 self.checker.entries[digest] = entry
             elif self.random.random() < 0.5:
                 continue

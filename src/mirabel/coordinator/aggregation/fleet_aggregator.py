@@ -1,5 +1,7 @@
 """The fleet's model, policy and validation gate behind the protocol's `Aggregator` interface."""
 
+import contextlib
+import math
 import tempfile
 import threading
 from collections.abc import Iterable, Mapping, Sequence
@@ -16,8 +18,9 @@ from mirabel.coordinator.protocol.aggregator import RoundBase, SumTerm
 from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.protocol.records import Architecture, Tasks
-from mirabel.learning.aggregation.aggregation import sum_updates
+from mirabel.learning.aggregation.aggregation import STEP_FRACTIONS, sum_updates
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser, RoundPlan, RoundResult
+from mirabel.learning.aggregation.gate import GateInterrupted
 from mirabel.learning.datasets.datasets import read_dataset_for_model
 from mirabel.learning.exchange.updates import (
     UpdateSummary,
@@ -72,6 +75,12 @@ class ModelAggregator:
         self._gate_file = config.validation_file
         self.gate_data_digest: str | None = None
         self._closer: tuple[tuple[Architecture, Tasks], RoundCloser] | None = None
+
+    @property
+    def gate_duration_s(self) -> float:
+        closer = self._closer
+        pass_s = closer[1].gate.pass_duration_s if closer else math.inf
+        return (1 + len(STEP_FRACTIONS)) * pass_s if math.isfinite(pass_s) else 0.0
 
     def get_model(self, tasks: Tasks, anchoring: Anchoring | None = None) -> Model:
         model = self._model.replace_tasks(tasks) if tasks else self._model
@@ -137,6 +146,8 @@ class ModelAggregator:
         weights = self._decode_base(base).weights[STABLE]
         with self._gate_lock:
             gate = self._load_closer(base.details.architecture, base.known_tasks).gate
+            if math.isinf(gate.pass_duration_s):
+                gate.create_reference(weights)
             return gate.create_reference(weights, base.details.table.gate_reference)
 
     def check_file_size(self, byte_count: int) -> None:
@@ -201,13 +212,31 @@ class ModelAggregator:
             total += np.frombuffer(partial_sum, total.dtype)
         return total.view(np.uint8).data
 
+    def rehearse_round(
+        self,
+        base: RoundBase,
+        plan: RoundPlan,
+        totals: Mapping[int, Bytes],
+        interruption: threading.Event,
+    ) -> None:
+        with contextlib.suppress(GateInterrupted):
+            self.finish_round(base, plan, totals, interruption)
+
     def finish_round(
-        self, base: RoundBase, plan: RoundPlan, totals: Mapping[int, Bytes]
+        self,
+        base: RoundBase,
+        plan: RoundPlan,
+        totals: Mapping[int, Bytes],
+        interruption: threading.Event | None = None,
     ) -> RoundResult:
-        vectors = {variant: np.frombuffer(total, np.float32) for variant, total in totals.items()}
+        vectors = {key: np.frombuffer(total, np.float32) for key, total in totals.items()}
         with self._gate_lock:
             closer = self._load_closer(base.details.architecture, base.known_tasks)
-            return closer.finish_round(self._decode_base(base), plan, vectors)
+            closer.gate.interruption = interruption
+            try:
+                return closer.finish_round(self._decode_base(base), plan, vectors)
+            finally:
+                closer.gate.interruption = None
 
     def _decode_base(self, base: RoundBase) -> BaseVersion:
         model = self.get_model(*base.details.architecture)

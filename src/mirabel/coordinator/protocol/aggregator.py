@@ -1,5 +1,6 @@
 """What the protocol needs from the learning code. Methods that block run in a thread."""
 
+import threading
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
@@ -31,6 +32,10 @@ class RoundBase(NamedTuple):
 
 class Aggregator(Protocol):
     gate_data_digest: str | None  # of the data that `load_gate_data` last got
+
+    @property
+    def gate_duration_s(self) -> float:
+        """The most that the stable model's gate takes, or 0 if that is unmeasured."""
 
     def list_task_names(self, tasks: Tasks) -> tuple[str, ...]:
         """It does not block."""
@@ -81,6 +86,15 @@ class Aggregator(Protocol):
         """Return a partial sum and the fewer terms that complete it, if presumming helped."""
 
     def add_sums(self, architecture: Architecture, partial_sums: Sequence[Bytes]) -> Bytes: ...
+
+    def rehearse_round(
+        self,
+        base: RoundBase,
+        plan: RoundPlan,
+        totals: Mapping[int, Bytes],
+        interruption: threading.Event,
+    ) -> None:
+        """Run the gate, so that `finish_round` with the same sum of the stable model need not."""
 
     def finish_round(
         self, base: RoundBase, plan: RoundPlan, totals: Mapping[int, Bytes]

@@ -19,6 +19,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase, SumTerm
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import Committer, store_model
@@ -31,11 +32,17 @@ from mirabel.coordinator.protocol.results import (
     record_result,
 )
 from mirabel.coordinator.protocol.revocations import Revocations
+from mirabel.coordinator.protocol.stable_step import (
+    AFTER_GATE_REASON,
+    FAST_GATE_DURATION_MAX_S,
+    StableStep,
+)
 from mirabel.coordinator.protocol.summation import sum_uploads
 from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.protocol.uploads import UploadStore
 from mirabel.coordinator.protocol.versions import VersionReader
-from mirabel.learning.aggregation.closing import RoundResult
+from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.variants.lifecycle import record_rejections
 
 SUM_ATTEMPT_COUNT_MAX = 3
@@ -52,6 +59,8 @@ class Rounds:
     aggregator: Aggregator
     # Of the rounds that this process decided. A missing round can only postpone a variant's fork.
     rejected_versions: dict[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
+    # At most one, by the head's sequence.
+    stable_steps: dict[int, StableStep] = dataclasses.field(default_factory=dict)
 
     async def bootstrap_fleet(
         self, initial_model: bytes, frozen: bool, shares_small_steps: bool
@@ -78,16 +87,34 @@ class Rounds:
         )
         await self.committer.store.swap_head(0, head)
 
+    async def prepare_stable_step(self, head: Head) -> None:
+        """Gate the held updates of the stable model before the close, which then omits others."""
+        self.stable_steps.clear()
+        step = self.stable_steps[head.sequence] = StableStep()
+        base, entries = await self._read_base(head), self._select_updates(head.round, {})
+        if (target := (await self._plan_round(base, entries)).targets.get(STABLE)) is None:
+            return
+        entries = {box_id: entries[box_id] for box_id in sorted(target.coefficients)}
+        plan = await self._plan_round(base, entries)
+        totals = await self._compute_totals(head.round, base, plan, entries)
+        if totals and STABLE in totals:
+            step.entries, step.total = entries, totals[STABLE]
+            step.coefficients = plan.targets[STABLE].coefficients
+            try:
+                await asyncio.to_thread(
+                    self.aggregator.rehearse_round, base, plan, totals, step.is_abandoned
+                )
+            except BaseException:
+                step.is_abandoned.set()  # or a cancellation would leave the thread running
+                raise
+            step.is_gated.set()
+
     async def close_round(self, expected: Head, fetch_timeout_s: float) -> None:
         """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
         head, revision = await self.committer.store.read_existing_head()
         if head != expected or head.frozen:
             return None
-        base = (await self.versions.read_base(head))._replace(
-            shares_small_steps=head.shares_small_steps,
-            serving_counts=self.committer.count_boxes_by_variant(),
-            rejected_versions=dict(self.rejected_versions),
-        )
+        base = await self._read_base(head)
         holders = await self.sync.list_holders(head.round)
         await self.revocations.confirm_exclusions(holders)
         receipts = await self.old_receipts.read_digests(head.round)
@@ -96,7 +123,7 @@ class Rounds:
                 async with asyncio.timeout(fetch_timeout_s):
                     await self.sync.fetch_missing(holders)
             entries = self._select_updates(head.round, receipts)
-            if result := await self._aggregate_updates(head.round, base, entries):
+            if result := await self._aggregate_updates(head, base, entries):
                 lost = dict.fromkeys(sorted(receipts.keys() - entries.keys()), LOST_UPDATE_REASON)
                 reason = LOST_UPDATE_REASON if lost and not entries else result.skip_reason
                 rejected = {**result.rejected, **lost}
@@ -111,6 +138,13 @@ class Rounds:
         receipts = await self.old_receipts.read_digests(round_number)
         digests = {item.box_id: item.digest for item in holders if self._may_count(item, receipts)}
         return {box_id: digests.get(box_id) for box_id in sorted({*digests, *receipts})}
+
+    async def _read_base(self, head: Head) -> RoundBase:
+        return (await self.versions.read_base(head))._replace(
+            shares_small_steps=head.shares_small_steps,
+            serving_counts=self.committer.count_boxes_by_variant(),
+            rejected_versions=dict(self.rejected_versions),
+        )
 
     def _may_count(self, entry: UploadEntry, receipts: Mapping[str, str]) -> bool:
         has_other_receipt = not entry.digest.startswith(receipts.get(entry.box_id, ""))
@@ -128,12 +162,37 @@ class Rounds:
         }
 
     async def _aggregate_updates(
-        self, round_number: int, base: RoundBase, entries: Mapping[str, UploadEntry]
+        self, head: Head, base: RoundBase, entries: Mapping[str, UploadEntry]
     ) -> RoundResult | None:
         """Return `None` if an update was unreadable, and has been discarded."""
-        aggregator, architecture = self.aggregator, base.details.architecture
+        aggregator, plan = self.aggregator, await self._plan_round(base, entries)
+        step, late_ids = self.stable_steps.get(head.sequence, StableStep()), set[str]()
+        if aggregator.gate_duration_s > FAST_GATE_DURATION_MAX_S:
+            late_ids = await step.list_late_boxes(plan, entries)
+        if late_ids:
+            entries = {key: entry for key, entry in entries.items() if key not in late_ids}
+            plan = await self._plan_round(base, entries)
+        if (totals := await self._compute_totals(head.round, base, plan, entries)) is None:
+            return None
+        step.replace_total(plan, entries, totals)
+        await asyncio.to_thread(aggregator.release_presummed, head.round)
+        result = await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+        rejected = result.rejected | dict.fromkeys(late_ids, AFTER_GATE_REASON)
+        return dataclasses.replace(result, rejected=rejected)
+
+    async def _plan_round(self, base: RoundBase, entries: Mapping[str, UploadEntry]) -> RoundPlan:
         summaries = {box_id: entry.summary for box_id, entry in entries.items()}
-        plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
+        return await asyncio.to_thread(self.aggregator.plan_round, base, summaries)
+
+    async def _compute_totals(
+        self,
+        round_number: int,
+        base: RoundBase,
+        plan: RoundPlan,
+        entries: Mapping[str, UploadEntry],
+    ) -> dict[int, Bytes] | None:
+        """Return `None` if an update was unreadable, and has been discarded."""
+        aggregator, architecture = self.aggregator, base.details.architecture
         totals, sums = {}, plan.list_sums()
         for key, coefficients in sums.items():
             terms = [
@@ -143,10 +202,7 @@ class Rounds:
             total = await sum_uploads(self.uploads, aggregator, round_number, architecture, terms)
             if total is not None:
                 totals[key] = total
-        if len(totals) < len(sums):
-            return None
-        await asyncio.to_thread(aggregator.release_presummed, round_number)
-        return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+        return totals if len(totals) == len(sums) else None
 
     async def _commit_result(
         self,

@@ -68,11 +68,12 @@ class VersionReader:
         gate_data = (await self._archive.read_catalog(head)).gate_data
         reference = (await self.read_details(head.current)).table.gate_reference
         if (
-            reference is None
+            self._measured is None  # that also measures the gate's duration
+            or reference is None
             or reference.input_reference is None
             or gate_data != self._measured_data
             # A rollback restores a reference that may describe earlier data.
-            or (self._measured and self._measured[1].data_digest != reference.data_digest)
+            or self._measured[1].data_digest != reference.data_digest
         ):
             base = await self.read_base(head)
             reference = await asyncio.to_thread(self._aggregator.measure_stable_model, base)

@@ -8,7 +8,7 @@ it waits one grace period at most. See journal/close-and-receipt.md.
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Set
 from typing import NamedTuple
 
 from mirabel.common.structs import Message
@@ -123,8 +123,13 @@ class ClosingRule:
             self._grace_end_s = min(self._grace_end_s, waited_s + self._grace_s)
         return waited_s >= self._grace_end_s or (
             failure_age_s >= FAILOVER_DURATION_S
-            and all(item.idle_s >= self._stall_timeout_s for item in activities)
+            and all(self._has_stalled(item, missing_ids) for item in activities)
         )
+
+    def _has_stalled(self, activity: UploadActivity, missing_ids: Set[str]) -> bool:
+        """A box whose upload has begun needs longer, to notice its stall and to move."""
+        has_begun = not missing_ids.isdisjoint(activity.started_box_ids)
+        return activity.idle_s >= (self._grace_s if has_begun else self._stall_timeout_s)
 
     def _get_failure_age_s(self, progress: RoundProgress, missing_ids: Collection[str]) -> float:
         """Return the age of the latest failure, or infinity if every missing box is offline."""

@@ -9,6 +9,7 @@ from mirabel.common.errors import InputError
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.protocol.stable_step import compute_stable_lead_s
 from mirabel.coordinator.replication.health import (
     PAUSE_DURATION_MAX_S,
     is_close_overdue,
@@ -22,6 +23,8 @@ logger = logging.getLogger(__name__)
 CHECK_INTERVAL_S = 0.25
 POLL_INTERVAL_S = 0.05
 SLOW_PEER_TIMEOUT_S = 0.2
+# A closer that waits or closes for this long with no new update reports a failure, and gives way.
+STALL_DURATION_MAX_S = 25.0
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
 ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
 
@@ -38,12 +41,45 @@ class RoundTimer:
             head = self._view.get_head()
             # A close of an older head cannot succeed, and the peers prune what it would read.
             async with asyncio.TaskGroup() as tasks:
-                closing = tasks.create_task(self._close_when_due(head))
+                jobs = (self._close_when_due, self._prepare_stable_step, self._report_stalls)
+                running = [tasks.create_task(job(head)) for job in jobs]
                 while self._view.head is head:
                     await self._view.wait_for_change(head, CHECK_INTERVAL_S)
-                closing.cancel()
+                for task in running:
+                    task.cancel()
             self._node.is_awaiting_uploads = False
             self._node.close_failures.record_success()
+
+    async def _prepare_stable_step(self, head: Head) -> None:
+        node = self._node
+        while not head.frozen:
+            gate_s, guidance = node.aggregator.gate_duration_s, node.guidance.guidance
+            node.guidance.stable_lead_s = compute_stable_lead_s(gate_s, self._period_s)
+            lead_s = guidance.stable_lead_s if guidance else 0.0
+            is_due = lead_s > 0 and self._view.get_remaining_s() <= lead_s
+            if is_due and not node.is_closing and self._should_close():
+                with contextlib.suppress(Exception):  # the close fails likewise, and reports it
+                    await node.replica.rounds.prepare_stable_step(head)
+                return
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def _report_stalls(self, head: Head) -> None:
+        node, loop = self._node, asyncio.get_running_loop()
+        state, changed_at, was_stalled = (False, False), loop.time(), False
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            if state != (state := (node.is_awaiting_uploads, node.is_closing)):
+                changed_at = loop.time()
+            stall_s = loop.time() - max(changed_at, node.replica.uploads.added_at)
+            limit_s = STALL_DURATION_MAX_S + 2 * node.aggregator.gate_duration_s * node.is_closing
+            if any(state) and stall_s > limit_s:
+                activity = "the close has run" if node.is_closing else "it has waited for updates"
+                cause = f"{activity} for over {limit_s:.0f} s with no new update"
+                self._record_failure(head, UnavailableError(cause))
+                was_stalled = True
+            elif was_stalled and node.is_awaiting_uploads:
+                node.close_failures.record_success()
+                was_stalled = False
 
     async def _close_when_due(self, head: Head) -> None:
         node, loop = self._node, asyncio.get_running_loop()

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
+from mirabel.coordinator.protocol.stable_step import AFTER_GATE_REASON
 from mirabel.harness.checks.acceptances import check_acceptances
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
 from mirabel.harness.history.events import EventLog, ReceiptObservation
@@ -100,7 +101,8 @@ def _check_receipts(manifests: Sequence[Manifest], receipts: Sequence[Receipt]) 
             yield "receipt_dropped", f"{subject}, but no manifest of that round lists it"
         elif key not in digests:
             manifest = committed.get(receipt.round)
-            if manifest and not (manifest.variants and rejected[key] in _VARIANT_REASONS):
+            is_excused = manifest and manifest.variants and rejected[key] in _VARIANT_REASONS
+            if manifest and not is_excused and rejected[key] != AFTER_GATE_REASON:
                 yield "receipt_not_counted", f"{subject}, which committed and rejected it"
         elif digests[key] != receipt.digest:
             yield "different_update_counted", f"{subject}, which lists another digest for it"

@@ -3,12 +3,15 @@
 import functools
 import hashlib
 import math
+import threading
+import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from mirabel.common.files import compute_digest
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
@@ -22,6 +25,7 @@ from mirabel.learning.variants.trials import compute_z_score
 ROWS_PER_TASK_MAX = 2000
 _FEATURE_VALUE_COUNT_MAX = 50_000_000  # of the inputs of `compute_features`: 330 of 224 x 224 x 3
 _BATCH_SIZE = 256
+_REMEMBERED_MODEL_COUNT = 3  # one for each length of a step
 _PROBE_VALUE_COUNT = 250_000  # of the inputs of `draw_probes`: 9 of 96 x 96 x 3
 # A loss is noise unless it exceeds this many standard errors of McNemar's paired test.
 _STANDARD_ERROR_COUNT = 2.0
@@ -34,6 +38,10 @@ class Verdict(NamedTuple):
     is_harmless: bool = False  # as in `Variant`
 
 
+class GateInterrupted(BaseException):
+    """`ValidationGate.interruption` was set. Like a cancellation, it is no failure of a step."""
+
+
 class ValidationGate:
     """Without `validation` it checks only that parameters and outputs are finite."""
 
@@ -42,6 +50,9 @@ class ValidationGate:
     ) -> None:
         self._model = model
         self._thread_count = thread_count
+        self._outcomes: dict[str, list[Array]] = {}  # by a digest of the weights, oldest first
+        self.interruption: threading.Event | None = None
+        self.pass_duration_s = math.inf  # the shortest so far, since load can only lengthen it
         self._inputs = np.empty((0, *model.spec.input_shape), model.input_dtype)
         # One element per label: its row of `_inputs`, its task and its value, in order of row.
         self._rows = self._task_indices = self._labels = np.empty(0, np.int64)
@@ -161,12 +172,24 @@ class ValidationGate:
         return all(actual and stable and actual >= stable - tolerance for actual, stable in others)
 
     def _measure_outcomes(self, weights: Weights) -> list[Array]:
+        """Remember the last models, so that a close can repeat an earlier check at no cost."""
+        key = " ".join(compute_digest(weights[name].tobytes()) for name in sorted(weights))
+        if key not in self._outcomes:
+            started_s = time.monotonic()
+            self._outcomes[key] = self._run_pass(weights)
+            self.pass_duration_s = min(self.pass_duration_s, time.monotonic() - started_s)
+            self._outcomes = dict(list(self._outcomes.items())[-_REMEMBERED_MODEL_COUNT:])
+        return self._outcomes[key]
+
+    def _run_pass(self, weights: Weights) -> list[Array]:
         """Return, by task, whether each label is answered correctly. Each input runs once."""
         model, rows, task_indices = self._model, self._rows, self._task_indices
         is_right = np.zeros(len(rows), np.bool_)
         if len(rows):
             prepared = model.prepare(weights, self._thread_count)
         for start in range(0, len(self._inputs), _BATCH_SIZE):
+            if self.interruption is not None and self.interruption.is_set():
+                raise GateInterrupted
             part = slice(*rows.searchsorted((start, start + _BATCH_SIZE)))
             inputs = self._inputs[start : start + _BATCH_SIZE]
             with np.errstate(all="ignore"):

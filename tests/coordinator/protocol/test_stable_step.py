@@ -1,0 +1,102 @@
+"""A replica whose gate is slow. Each pass is counted, and may be held back."""
+
+import asyncio
+import threading
+
+import pytest
+
+from mirabel.coordinator import main
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
+from mirabel.coordinator.node import Node
+from mirabel.learning.aggregation.gate import ValidationGate
+from mirabel.learning.exchange.updates import create_random_update, replace_record
+from tests.support.coordinators import run_embedded_replica
+from tests.support.waiting import wait_until_async
+
+
+class SlowGateFleet:
+    def __init__(self, replica, node, monkeypatch):
+        self.replica, self.node = replica, node
+        self.pass_count, self.is_hung = 0, False
+        run_pass = ValidationGate._run_pass
+
+        def run_counted_pass(gate, weights):
+            self.pass_count += 1
+            if self.is_hung:
+                (gate.interruption or threading.Event()).wait(10)
+            return run_pass(gate, weights)
+
+        monkeypatch.setattr(ValidationGate, "_run_pass", run_counted_pass)
+
+    async def send_updates(self, indices, **record):
+        for index in indices:
+            payload = replace_record(create_random_update(self.replica.model, index), **record)
+            upload = self.replica.create_upload(f"box-{index}", payload=payload)
+            await self.replica.send_upload(upload)
+
+    async def send_drifted_updates(self):
+        await self.send_updates([100], drift_scores=(20,) * self.replica.model.task_count)
+
+    async def prepare_step(self):
+        """Resume the fleet, and move the round's end into the gate's lead."""
+        await asyncio.to_thread(self.replica.operator.resume_fleet)
+        view = self.node.replica.view
+        view.observe_head(view.get_head(), 100.0)
+        await wait_until_async(self._has_begun_gate)
+        if not self.is_hung:
+            [step] = self.node.replica.rounds.stable_steps.values()
+            await step.is_gated.wait()
+        self.pass_count = 0
+
+    async def _has_begun_gate(self):
+        return self.pass_count > 0
+
+    async def close_round(self):
+        """Return the number of counted updates by variant, and the reasons by box."""
+        manifest = await self.replica.end_round(1, timeout_s=8)
+        variants = [item.variant for item in manifest.updates]
+        counts = {variant: variants.count(variant) for variant in variants}
+        return counts, {item.box_id: item.reason for item in manifest.rejected}
+
+
+@pytest.fixture
+async def fleet(tmp_path, monkeypatch):
+    async def is_measured():
+        return get_duration_s(nodes[0].aggregator) > 0
+
+    nodes, get_duration_s = [], ModelAggregator.gate_duration_s.fget
+    monkeypatch.setattr(main, "Node", lambda config: nodes.append(Node(config)) or nodes[-1])
+    monkeypatch.setattr(ModelAggregator, "gate_duration_s", 160.0)
+    async with run_embedded_replica(tmp_path) as replica:
+        await wait_until_async(is_measured)
+        yield SlowGateFleet(replica, nodes[0], monkeypatch)
+
+
+@pytest.mark.parametrize("has_drift", [False, True])
+async def test_close_runs_no_gate_and_rejects_a_straggler(fleet, has_drift):
+    await fleet.send_updates(range(12))
+    await fleet.prepare_step()
+    assert fleet.node.guidance.guidance.stable_lead_s == 200
+    await fleet.send_updates([12])
+    if has_drift:
+        await fleet.send_drifted_updates()
+    counts, reasons = await fleet.close_round()
+    assert (counts[0], len(counts), reasons) == (12, 1 + has_drift, {"box-12": "after_gate"})
+    assert fleet.pass_count == 0
+
+
+async def test_flood_after_the_gate_began_counts_whole(fleet):
+    await fleet.send_updates(range(3))
+    await fleet.prepare_step()
+    await fleet.send_updates(range(3, 12))
+    assert await fleet.close_round() == ({0: 12}, {})
+
+
+async def test_variant_does_not_wait_for_a_gate_that_is_still_running(fleet):
+    fleet.is_hung = True
+    await fleet.send_updates(range(3))
+    await fleet.prepare_step()
+    fleet.is_hung = False
+    await fleet.send_drifted_updates()
+    counts, reasons = await fleet.close_round()
+    assert (counts, set(reasons.values()), len(reasons)) == ({1: 1}, {"after_gate"}, 3)
