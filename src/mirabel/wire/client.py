@@ -104,6 +104,7 @@ class _Attempt:
     offset: int = 0
     may_resume: bool = True
     return_count: int = 0
+    congestion_probe_count: int = 0
     is_unauthorized: bool = False
     start_time_s: float = 0.0  # of `task`
     stalled_bytes: int | None = None  # transferred at the latest stall, unless it was then overdue
@@ -505,6 +506,7 @@ class CoordinatorClient:
             with contextlib.suppress(TimeoutError, UnavailableError, RefusedError):
                 await asyncio.wait_for(self._get(f"{url}/v1/health", Health), round_trip_s)
                 self.fail_over_from(attempt.url)
+                attempt.return_count = RETURN_COUNT_MAX  # its queue drains once boxes have left
                 return True
         return False
 
@@ -525,6 +527,10 @@ class CoordinatorClient:
             attempt.stalled_bytes = None if is_overdue else transferred_bytes
             if attempt.url != self.current_url and now_s >= progress_time_s + margin_s:
                 break
+            is_congested = attempt.connection.read_progress().round_trip_s > CONGESTED_ROUND_TRIP_S
+            if is_overdue and is_congested and attempt.congestion_probe_count < RETURN_COUNT_MAX:
+                attempt.congestion_probe_count += 1
+                return True
             if now_s >= min(overdue_time_s, progress_time_s + stall_timeout_s):
                 return True
         return False
