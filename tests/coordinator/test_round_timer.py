@@ -244,7 +244,7 @@ def test_round_stops_waiting_for_uploads_that_stall():
     ("times_s", "expected_s"),
     [
         pytest.param([-1] * 32 + [9] * 268, 2, id="32 updates"),
-        pytest.param([-1] * 5 + [9] * 5, 2, id="half of the weight"),
+        pytest.param([-1] * 4 + [9] * 8, 2, id="a third"),
         pytest.param(np.linspace(4, 30.8, 269), 7.1, id="it waits for the first 32"),
         pytest.param([60] * 50, 10, id="none comes"),
     ],

@@ -54,6 +54,7 @@ def test_a_seed_replays_exactly():
         "swap_ignores_revocations",
         "sum_omits_unreadable_update",
         "sum_ignores_residuals",
+        "close_reuses_another_stable_sum",
         "commit_with_one_copy",
         "stale_leader_overwrites",
         "recovery_skips_blobs",

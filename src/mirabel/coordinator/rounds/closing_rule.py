@@ -7,12 +7,13 @@ it waits one grace period at most. See journal/close-and-receipt.md.
 
 import math
 import statistics
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Set
 from typing import NamedTuple
 
 from mirabel.common.structs import Message
 from mirabel.coordinator.rounds.roster import RosterEntry
+from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import get_failover_s, get_grace_s, get_wait_limit_s
 
@@ -28,7 +29,7 @@ FAILOVER_DURATION_S = 15.0
 # For this long after a failure, an upload may be a box's second transfer, and so is no straggler.
 RESEND_DURATION_S = 45.0
 STALL_TIMEOUT_MIN_S = 1.0
-# An early round has enough if each group has this many updates, or half of its weight. A model of
+# An early round has enough with this many updates, or a third of those announced. A model of
 # fewer loses more accuracy than a wait of up to `EARLY_WAIT_MAX_S` does.
 EARLY_UPDATE_COUNT_MIN = 32
 EARLY_WAIT_MAX_S = 10.0
@@ -76,11 +77,10 @@ def compute_missing_fraction(
     return max(fractions)
 
 
-def has_enough_for_early_round(progress: RoundProgress, missing_ids: Collection[str]) -> bool:
-    expected = progress.expected
-    held_counts = Counter(item.group for key, item in expected.items() if key not in missing_ids)
-    scarce = {k: v for k, v in expected.items() if held_counts[v.group] < EARLY_UPDATE_COUNT_MIN}
-    return compute_missing_fraction(scarce, scarce.keys() & missing_ids, 0) <= 0.5
+def has_enough_for_early_round(progress: RoundProgress) -> bool:
+    count_min = max(len(progress.expected) / 3, PUBLIC_CONTRIBUTOR_COUNT_MIN)
+    held_count = sum(key in progress.held_box_ids for key in progress.expected)
+    return held_count >= min(count_min, EARLY_UPDATE_COUNT_MIN, len(progress.expected))
 
 
 class ClosingRule:
@@ -106,7 +106,7 @@ class ClosingRule:
             return True
         limit_s = self._limit_s
         if progress.is_early:
-            has_enough = has_enough_for_early_round(progress, missing_ids)
+            has_enough = has_enough_for_early_round(progress)
             limit_s = self._grace_s if has_enough else min(limit_s, EARLY_WAIT_MAX_S)
         if waited_s >= limit_s:
             return True
