@@ -11,6 +11,10 @@ _HEAVY_FRACTION = 0.9  # of the work that the busiest route was admitted
 _PAUSE_FACTOR = 3.0
 
 
+def get_route(task_indices: tuple[int, ...]) -> int:
+    return task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
+
+
 class Arrivals:
     """The core adds to the offered and admitted totals, and calls `update_rate` now and then."""
 

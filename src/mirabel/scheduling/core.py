@@ -13,15 +13,16 @@ With several workers, the caller starts every batch that it can, and names each 
 A device that works by itself is replayed: it runs in the time of the receive timestamps, so it
 needs no wake-up to start a batch. Before each `submit`, the caller then also finishes and starts
 the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`. It may skip that
-for an arrival before `idle_until_s`.
+for an arrival before `idle_until_s`. `submit_rows` and `replay_batch` make the same decisions in
+the usual case, with a fraction of the code.
 """
 
 import copy
 import math
-from collections.abc import Callable
-from typing import Generic, Literal
+from collections.abc import Callable, Sequence
+from typing import Any, Generic, Literal
 
-from mirabel.scheduling.arrivals import ALL_TASKS_ROUTE, Arrivals
+from mirabel.scheduling.arrivals import Arrivals, get_route
 from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.parallel_plan import ParallelPlan
@@ -87,6 +88,7 @@ class ServingCore(Generic[R]):
         self.stable_cameras: tuple[int, ...] = ()  # those that a second model answers
         self.reserves_second_pass = False  # otherwise that model runs only in spare time
         self.is_lazy = False
+        self.has_target = settings.target_latency_ms is not None
         self.idle_until_s = -math.inf  # no batch of a replay starts before this
         # With a target and an empty plan, the first input may stay unread for this long, so that
         # one wake-up reads and answers a whole batch. Call `record_delayed_read` after that.
@@ -166,7 +168,7 @@ class ServingCore(Generic[R]):
             margin_factor = self._record_timeout(deadline_s - arrival_s, now_s)
         due_s = deadline_s - margin_factor * margin_s
 
-        route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
+        route = get_route(task_indices)
         camera = route if camera is None else camera
         start_s = self._free_at_s if self._free_at_s > time_s else time_s
         second_pass_s = 0.0
@@ -230,6 +232,65 @@ class ServingCore(Generic[R]):
         arrivals.admitted_s[route] += work_s
         arrivals.admitted_row_count += row_count
         return None
+
+    def submit_rows(self, requests: Sequence[Any], index: int, now_s: float) -> int:
+        """Admit `requests[index:]` up to the first that needs `submit`, and return its index.
+
+        This is a replay's usual case, for the requests of a wake-up: each joins the only waiting
+        batch, with slack, before that starts. A request has `arrival_s`, `deadline_s`, `camera` and
+        `route`, which is None unless it is one row with no decoding, timeout or priority.
+        """
+        host, arrivals, batches = self.host, self._arrivals, self._plan.batches
+        batch = batches[0] if batches else Batch([])
+        if (
+            not self.is_replaying
+            or len(batches) > 1
+            or self._offered_at_s < self._reserved_until_s
+            or (host.is_stopping or self._priorities.is_active or self._needs_probe)
+            or (batch.is_closed or batch.decode_s)
+            or (self.reserves_second_pass and self.stable_cameras)
+        ):
+            return index
+        row_s, free_at_s, running = self.latency.row_s, self._free_at_s, self._running
+        fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
+        first_index, checked_before_s = index, now_s - self.unchecked_age_s
+        if now_s - self._read_at_s > host.stall_min_s:  # an older request shows a stall
+            checked_before_s = max(checked_before_s, now_s - host.stall_min_s)
+        for request in requests[index : index + self._plan.full_row_count - batch.row_count]:
+            arrival_s, margin_s = request.arrival_s, host.margin_s
+            if request.route is None or arrival_s < checked_before_s:
+                break
+            is_due = batches and arrival_s >= self.idle_until_s and not running
+            if is_due and self._get_start_time(now_s) < arrival_s:
+                break
+            if self._target_s and (delay_s := arrivals.estimate_client_delay(arrival_s)) > margin_s:
+                margin_s = delay_s
+            time_s = arrival_s if arrival_s > self._offered_at_s else self._offered_at_s
+            wait_s = self.latency.overhead_s + row_s * batch.row_count
+            wait_s += (free_at_s if free_at_s > time_s else time_s) - arrival_s
+            finish_s, due_s = arrival_s + wait_s + row_s, request.deadline_s - margin_s
+            if finish_s > batch.due_s or finish_s + fraction * wait_s > due_s or now_s > due_s:
+                break
+            if batches or running:
+                self._overlapped_at_s = time_s
+            if not batches:
+                self._planned_at_s = time_s
+                batches.append(batch)
+            if due_s < batch.due_s:
+                batch.due_s, self.idle_until_s = due_s, -math.inf
+            elif batch.row_count < self._waiting_row_count_max:
+                self.idle_until_s -= row_s
+            else:
+                self.idle_until_s = -math.inf
+            entry = Entry(request, request.camera, 1, 0.0, request.deadline_s, 1.0, due_s)
+            batch.entries.append(entry)
+            batch.row_count += 1
+            arrivals.admitted_s[request.route] += row_s
+            self._offered_at_s = time_s
+            index += 1
+        arrivals.offered_row_count += index - first_index
+        arrivals.admitted_row_count += index - first_index
+        return index
 
     def reserve_device(self, duration_s: float, now_s: float) -> None:
         """Plan a batch with `is_reservation` after the admitted requests, unless one is planned.
@@ -379,9 +440,7 @@ class ServingCore(Generic[R]):
         if start_s >= until_s or start_s > now_s:
             return None
         self.record_wake(now_s)  # the loop may have been stalled while it ran
-        wait_s = start_s - max(self._free_at_s, self._planned_at_s)
-        if self.is_lazy and wait_s > latency.overhead_s:
-            self._lead_s = _LEAD_FACTOR * wait_s
+        self._record_wait(start_s)
         if plan.compute_slack(start_s) < -host.guard_s:
             self.expired += plan.repair(lambda end_s: host.compute_margin(end_s, now_s), start_s)
         if not (plan.batches or self._needs_probe):
@@ -402,6 +461,29 @@ class ServingCore(Generic[R]):
         if not self._is_parallel:  # that plan has each worker's time
             self._free_at_s = batch.end_s
         return batch
+
+    def replay_batch(
+        self, now_s: float, until_s: float, get_duration: Callable[[int], float]
+    ) -> Batch[R] | None:
+        """Do `start_batch` and `finish_batch` at once, in a replay's usual case; else do nothing.
+
+        That is the only batch, which has ended by `now_s`, on time, and took as long as predicted.
+        """
+        batches, latency = self._plan.batches, self.latency
+        if len(batches) != 1 or self._running or self.stable_cameras or batches[0].decode_s:
+            return None
+        batch, start_s = batches[0], self._get_start_time(now_s)
+        duration_s = latency.overhead_s + latency.row_s * batch.row_count
+        if start_s >= until_s or not now_s >= (end_s := start_s + duration_s) <= batch.due_s:
+            return None
+        if not -_ROUNDING_S < get_duration(batch.row_count) - duration_s < _ROUNDING_S:
+            return None
+        self._record_wait(start_s)
+        batch.start_s, batch.end_s, self._free_at_s = start_s, end_s, end_s
+        self.idle_until_s, self._needs_probe = -math.inf, False
+        self._overloading_tasks.clear()
+        latency.confirm_estimates()
+        return batches.pop()
 
     def finish_batch(
         self, duration_s: float, now_s: float, decode_s: float = 0.0, batch: Batch[R] | None = None
@@ -451,6 +533,11 @@ class ServingCore(Generic[R]):
             return False
         # Requests that were admitted before a drain was planned may have no time for it.
         return not plan.is_draining or plan.compute_slack(now_s) < -self.host.guard_s
+
+    def _record_wait(self, start_s: float) -> None:
+        ready_s = self._free_at_s if self._free_at_s > self._planned_at_s else self._planned_at_s
+        if self.is_lazy and start_s - ready_s > self.latency.overhead_s:
+            self._lead_s = _LEAD_FACTOR * (start_s - ready_s)
 
     def _record_timeout(self, timeout_s: float, now_s: float) -> float:
         """Return the part of the margin that `timeout_s` affords. It meets the same stalls."""
@@ -502,10 +589,7 @@ class ServingCore(Generic[R]):
         latest_s -= self.latency.predict_duration(first.row_count + 1, first.decode_s)
         if self.is_replaying:
             self.idle_until_s = latest_s - _ROUNDING_S
-            free_row_count = self._plan.batch_rows_max - first.row_count
-            if room_s < free_row_count * self.latency.calibrated_row_s:
-                free_row_count = int(room_s / self.latency.calibrated_row_s)
-            self._waiting_row_count_max = first.row_count + free_row_count - 1
+            self._waiting_row_count_max = 0 if first.decode_s else self._plan.full_row_count - 1
             return latest_s if latest_s > earliest_s else earliest_s
         wait_s = (latest_s - now_s) / (1.0 + self.utilization)
         if wait_s * self.utilization > room_s:

@@ -38,6 +38,11 @@ class LatencyModel:
         self._decode_slowdowns.append(max(1.0, actual_s / predicted_s) if predicted_s else 1.0)
         self.decode_slowdown = sorted(self._decode_slowdowns)[_SAMPLE_COUNT // 2]
 
+    def confirm_estimates(self) -> None:
+        """Record a batch that had nothing to decode, and took as long as predicted."""
+        self._slowdowns.append(self.row_s / self.calibrated_row_s)
+        self.record_decoding(0.0, 0.0)
+
     def get_shortest_duration(self, row_count: int) -> float:
         """Return the duration at the calibrated speed, or at the present one if that is faster."""
         calibrated_s = self.calibrated_overhead_s + self.calibrated_row_s * row_count

@@ -57,6 +57,8 @@ class Plan(Generic[R]):
         full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
         rows_s = (duration_s - latency.overhead_s) * latency.calibrated_row_s / latency.row_s
         self._full_s = min(full_s, max(rows_s, latency.calibrated_row_s / 2))
+        full_row_count = math.ceil(self._full_s / latency.calibrated_row_s)
+        self.full_row_count = min(full_row_count, self.batch_rows_max)  # with nothing to decode
 
     def find_batch(
         self, row_count: int, start_s: float, work_s: float, joining_s: float = 0.0

@@ -2,12 +2,21 @@
 
 import socket
 import time
+from unittest.mock import Mock
 
-from mirabel.box.serving import inference
+import numpy as np
+import pytest
+
+from mirabel.box.serving import inference, replay
+from mirabel.box.serving.batches import Inference, LoadedModel
+from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.labels import LabelEndpoint
-from tests.support.serving import create_images, encode_inference, run_server_process
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import TaskSpec
+from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
 
+SEATS = TaskSpec("seats", 7)
 LABEL_OUTPUT = [{"name": "label"}]
 
 
@@ -30,6 +39,68 @@ def test_cameras_that_alternate_are_parsed_once_each(tmp_path, monkeypatch):
             assert (document["id"], document["outputs"][0]["data"]) == (fields["id"], expected)
         names = [item.name for item in server.shared_state.cameras.list_cameras()]
         assert names == ["door0", "door1", "door2"]
+
+
+@pytest.mark.parametrize("device", ["native", "metered"])
+def test_repeated_requests_need_no_parser_and_get_their_own_answers(tmp_path, monkeypatch, device):
+    handle_input = Connection.handle_input
+
+    def fail_after_warm_up(*arguments):
+        assert not (tmp_path / "warm").exists()
+        handle_input(*arguments)
+
+    def exchange_requests(seed):
+        images = create_images(len(clients), seed)
+        with server.pause(0):
+            for index, client in enumerate(clients):
+                image = images[index : index + 1]
+                client.socket.sendall(encode_inference(image, id=f"{seed}-{index:02}"))
+        for index, expected in enumerate(server.predict_probabilities(1, images)):
+            document = clients[index].read_reply().document
+            assert document["id"] == f"{seed}-{index:02}"
+            np.testing.assert_allclose(document["outputs"][1]["data"], expected, atol=1e-5)
+
+    monkeypatch.setattr(Connection, "handle_input", fail_after_warm_up)
+    with run_server_process(tmp_path, device=device, deadline_ms=20_000) as server:
+        clients = [server.connect() for _ in range(70)]
+        exchange_requests(0)
+        (tmp_path / "warm").touch()
+        exchange_requests(1)
+        assert server.shared_state.offered[0] == 140
+
+
+def test_template_of_an_earlier_model_admits_no_request_for_a_removed_task(tmp_path):
+    with run_server_process(tmp_path) as server:
+        model, server.model = server.model, server.model.replace_tasks((*SPEC.tasks, SEATS))
+        server.serve_model(2)
+        client = server.connect()
+        request = encode_inference(create_images(1), "/v2/models/seats/infer")
+        assert [client.send_request(request).status for _ in range(3)] == [200] * 3
+        server.model = model
+        server.serve_model(3)
+        assert client.send_request(request).status == 404
+
+
+def test_batches_that_share_a_pass_get_their_own_results(monkeypatch):
+    model, images, results = load_model(SPEC), create_images(6), []
+    prepared = model.prepare(model.initialize_weights(0))
+    loaded = LoadedModel(1, 0, model, prepared, Mock(read_model=lambda: None))
+    monkeypatch.setattr(replay, "compute_batch", Mock(wraps=replay.compute_batch))
+    batches = []
+    for rows in np.split(images, [1, 3]):
+        request = Inference((0, 2), len(rows), 0.0, 1.0, rows.tobytes(), False, None, None, True, 0)
+        batches.append(replay.MeteredBatch(loaded, [request], 1.0, 0.0))
+    queue = replay.Replay(Mock(), lambda _, result: results.append(result))
+    *queue.ended, queue.running = batches
+    queue.answer_batches()
+    assert len(results) == 2
+    queue.ended, queue.running = [queue.running], None
+    queue.answer_batches()
+    assert replay.compute_batch.call_count == 1
+    for rows, result in zip(np.split(images, [1, 3]), results, strict=True):
+        expected = prepared.predict_all(rows)[:, [0, 2]].swapaxes(0, 1).reshape(2 * len(rows), -1)
+        np.testing.assert_allclose(result.probabilities[: len(expected)], expected, atol=1e-5)
+        assert result.labels[: len(expected)] == expected.argmax(axis=1).tolist()
 
 
 def test_first_labels_of_recent_answers_need_no_job(tmp_path, monkeypatch):

@@ -1,9 +1,11 @@
+import math
 import time
 from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from mirabel.box.config import DeviceSettings
+from mirabel.box.serving.answers import AnswerSender
 from mirabel.box.serving.batches import Inference
 from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.engine import InferenceEngine
@@ -14,7 +16,7 @@ from mirabel.scheduling.settings import ServingSettings
 
 
 def create_engine(is_metered=False):
-    device, shared_state = Mock(is_metered=is_metered), MagicMock()
+    device, shared_state = Mock(is_metered=is_metered, can_defer=False), MagicMock()
     device.get_completion_time.return_value = float("inf")
     engine = InferenceEngine(device, shared_state, 0.15)
     engine.responder, engine.next_loaded = Mock(), Mock(stable_cameras=(), worker_count=1)
@@ -38,8 +40,11 @@ def test_pause_during_the_replies_of_a_native_batch_does_not_slow_the_estimate()
 
 @pytest.mark.parametrize(("error", "sample_count"), [(None, 1), ("truncated", 0)])
 def test_zeros_of_an_invalid_image_are_not_sampled_as_a_frame(error, sample_count):
-    engine, device, shared_state = create_engine()
-    run_request(engine, device, error=error)
+    engine, _, shared_state = create_engine()
+    exchange = Mock(error=error, arrival_s=0.0, deadline_s=math.inf, id="")
+    exchange.kind.layout.pair_count = 1
+    result = Mock(provenance=(1, 0, "fp32", False), labels=[0])
+    AnswerSender(engine, Mock(), None, 0.15, False).send_answers([exchange], result)
     assert shared_state.cameras.add_frame.call_count == sample_count
 
 

@@ -174,7 +174,7 @@ def test_overload_refusal_is_repeated_undecoded_only_in_a_backlog_and_until_a_ba
 def test_bodies_that_are_decoded_between_long_batches_are_refused_in_time(clock):
     engine = InferenceEngine(Mock(), MagicMock(), 0.15)
     engine.core = create_core()
-    endpoint = InferenceEndpoint(load_model(SPEC), engine, Mock(), None, 0.15, 256)
+    endpoint = InferenceEndpoint(load_model(SPEC), engine, 0.15, 256)
     runner, replies = JobRunner(lambda now_s: 1.0, 1 << 20), []
     for _ in range(3):
         route = InferenceRoute(Mock(), "doors", None, None)

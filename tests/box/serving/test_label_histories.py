@@ -13,7 +13,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from mirabel.box.serving import inference, labels
+from mirabel.box.serving import answers, labels
 from mirabel.box.storage import frames, label_tokens
 from mirabel.box.storage.frame_segments import Record
 from mirabel.box.storage.label_tokens import hash_token
@@ -133,7 +133,7 @@ def test_label_reaches_only_the_frame_of_its_token(tmp_path, monkeypatch, seed):
 
 
 def plant_counter_without_prefix(patch):
-    patch.setattr(inference, "generate_tokens", lambda: (b"%d" % n for n in itertools.count()))
+    patch.setattr(answers, "generate_tokens", lambda: (b"%d" % n for n in itertools.count()))
 
 
 def plant_hash_without_prefix(patch):

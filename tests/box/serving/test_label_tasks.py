@@ -21,7 +21,7 @@ WEATHER = TaskSpec("weather", 3, class_names=("sun", "rain", "snow"))
 )
 def test_task_that_reuses_an_index_replaces_one_with_more_classes(task, is_replacement):
     model, engine = load_small_model(), Mock()
-    endpoint = InferenceEndpoint(model, engine, Mock(), None, 0.15, 1)
+    endpoint = InferenceEndpoint(model, engine, 0.15, 1)
     for item in (WEATHER, task):
         engine.loaded.model = model.replace_tasks((*model.spec.tasks, item))
         tasks = endpoint.get_tasks()
@@ -30,7 +30,7 @@ def test_task_that_reuses_an_index_replaces_one_with_more_classes(task, is_repla
 
 def test_name_of_a_task_that_moved_to_a_lower_index_has_only_that_index():
     model, engine = load_small_model(), Mock()
-    endpoint = InferenceEndpoint(model, engine, Mock(), None, 0.15, 1)
+    endpoint = InferenceEndpoint(model, engine, 0.15, 1)
     for added in ((TaskSpec("graffiti", 2), WEATHER), (WEATHER,)):
         engine.loaded.model = model.replace_tasks((*model.spec.tasks, *added))
         tasks = endpoint.get_tasks()
@@ -39,7 +39,7 @@ def test_name_of_a_task_that_moved_to_a_lower_index_has_only_that_index():
 
 def test_class_names_stay_known_after_a_rollback_to_numbered_classes():
     model, engine = load_small_model(), Mock()
-    endpoint = InferenceEndpoint(model, engine, Mock(), None, 0.15, 1)
+    endpoint = InferenceEndpoint(model, engine, 0.15, 1)
     for item in (TaskSpec("weather", 3), WEATHER, TaskSpec("weather", 3)):
         engine.loaded.model = model.replace_tasks((*model.spec.tasks, item))
         tasks = endpoint.get_tasks()

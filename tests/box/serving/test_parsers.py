@@ -65,9 +65,6 @@ def read_bodies(stream, piece_bytes):
     requests = []
     for start in range(0, len(stream), piece_bytes):
         piece = stream[start : start + piece_bytes]
-        if match := reader.match_request(piece):
-            requests.append(match)
-            continue
         reader.buffer += piece
         while (request := reader.read_request()) or reader.has_unparsed_chunks:
             requests += [request[1:]] if request else []

@@ -31,7 +31,7 @@ def count_refused_rows(body, json_bytes=None, is_compressed=False, check_name=No
     engine.core.check_overload.return_value = None
     engine.core.check_arrival.side_effect = [None, "stale"] if check_name else ["stale"]
     engine.core.check_decoding.return_value = "stale"
-    endpoint = InferenceEndpoint(model, engine, Mock(), None, 600.0, 256)
+    endpoint = InferenceEndpoint(model, engine, 600.0, 256)
     route = InferenceRoute(Mock(is_compressed=is_compressed), "crowding", json_bytes, None)
     connection, now_s = Mock(**{"watch_reply.return_value": False}), time.monotonic()
     job = endpoint.handle_request(route, connection, body, now_s, now_s)

@@ -86,7 +86,7 @@ def list_steps(request):
     else:
         engine = Mock(loaded=None, **{"check_arrival.return_value": None})
         engine.submit.return_value = None
-        endpoint = inference.InferenceEndpoint(model, engine, answers, None, 0.15, 256)
+        endpoint = inference.InferenceEndpoint(model, engine, 0.15, 256)
         route = inference.InferenceRoute(head, "crowding", None, None)
         job = endpoint.handle_request(route, Mock(), body, 0.0, 0.0)
     yield 0.0

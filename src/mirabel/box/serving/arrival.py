@@ -34,6 +34,8 @@ class ArrivalClock:
         self._skew_s = get_skew_s()
         self._offset_s = self._previous_offset_s = self._measure_offset()
         self._stepped_at_s = -math.inf
+        # From `steady_from_s` on, an arrival time is the timestamp less `timestamp_offset_s`.
+        self.steady_from_s, self.timestamp_offset_s = -math.inf, self._offset_s - self._skew_s
 
     def synchronize(self) -> None:
         """Measure the offset between the two clocks. Call it before reading sockets."""
@@ -43,14 +45,15 @@ class ArrivalClock:
             offset_s = self._measure_offset()  # a preemption between two readings is not a step
             self._previous_offset_s = self._offset_s
             self._stepped_at_s = self._read_monotonic_clock()
-        self._offset_s = offset_s
+            self.steady_from_s = self._stepped_at_s + _STEP_TRANSITION_S
+        self._offset_s, self.timestamp_offset_s = offset_s, offset_s - self._skew_s
 
     def convert_timestamp(self, timespec: bytes, unread_since_s: float, now_s: float) -> float:
         """Return the arrival time of data that was not yet waiting at `unread_since_s`."""
         seconds, nanoseconds = TIMESPEC.unpack(timespec)
         timestamp_s: float = seconds + nanoseconds * 1e-9 + self._skew_s
         arrival_s = timestamp_s - self._offset_s
-        if now_s - self._stepped_at_s > _STEP_TRANSITION_S:
+        if now_s > self.steady_from_s:
             return arrival_s if arrival_s < now_s else now_s
         # The timestamp is from before or after the step. If both are plausible, the earlier
         # arrival is the one that cannot make a reply late.

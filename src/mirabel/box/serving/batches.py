@@ -49,9 +49,13 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
     """Pairs are ordered by request, then by task, then by row. This holds no weights."""
 
     provenance: tuple[int, int, str, bool]  # version, variant, precision and whether it is adapted
-    inputs: Array  # by row
     probabilities: FloatArray  # by pair; may be empty if no request needs them
     labels: list[int]  # by pair; `NOT_FINITE` for an output that is not finite
+
+    def skip_requests(self, requests: Sequence[Inference]) -> "BatchResult":
+        """Return the result of the requests that follow `requests`, which are the first."""
+        count = sum([request.row_count * len(request.task_indices) for request in requests])
+        return BatchResult(self.provenance, self.probabilities[count:], self.labels[count:])
 
 
 def has_same_runtime(first: LoadedModel, second: LoadedModel) -> bool:
@@ -77,39 +81,21 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
     """Return None if the model raises an exception."""
     adapted = loaded.adaptation.read_model()
     model, prepared = loaded.model, adapted or loaded.prepared
-    parts: list[bytes | bytearray] = []
-    tasks: list[int] = []  # these two are by pair
-    rows: list[int] = []
-    row_count, needs_probabilities = 0, False
+    parts, needs_probabilities = [], False
     for request in requests:
         parts.append(request.inputs)
-        for task_index in request.task_indices:
-            if request.row_count == 1:
-                tasks.append(task_index)
-                rows.append(row_count)
-            else:
-                tasks += [task_index] * request.row_count
-                rows += range(row_count, row_count + request.row_count)
-        row_count += request.row_count
-        if request.needs_probabilities:
-            needs_probabilities = True
-    inputs = np.ndarray((row_count, *model.spec.input_shape), model.input_dtype, b"".join(parts))
+        needs_probabilities |= request.needs_probabilities
+    inputs = np.frombuffer(b"".join(parts), model.row_dtype)
     try:
-        if needs_probabilities or row_count * model.head_slices[-1].stop > _LOOP_LOGIT_COUNT_MAX:
-            task_indices = np.array(tasks)
-            row_indices = None if len(rows) == row_count else np.array(rows)
-            probabilities = prepared.predict(inputs, task_indices, row_indices)
-            answers = model.decide_labels(probabilities, task_indices)
-            if not math.isfinite(np.add.reduce(probabilities, axis=None)):
-                answers[~np.isfinite(probabilities).all(axis=1)] = NOT_FINITE
-            labels = answers.tolist()
+        if needs_probabilities or len(inputs) * model.head_slices[-1].stop > _LOOP_LOGIT_COUNT_MAX:
+            probabilities, labels = _predict_pairs(prepared, inputs, requests)
         else:
-            probabilities, labels = _NO_PROBABILITIES, _find_classes(prepared, inputs, tasks, rows)
+            probabilities, labels = _NO_PROBABILITIES, _find_classes(prepared, inputs, requests)
     except Exception:
         logger.exception("inference_failed", extra={"version": loaded.version})
         return None
     provenance = (loaded.version, loaded.variant, prepared.precision, adapted is not None)
-    return BatchResult(provenance, inputs, probabilities, labels)
+    return BatchResult(provenance, probabilities, labels)
 
 
 def create_probe(model: Model, row_count: int) -> Inference:
@@ -118,14 +104,37 @@ def create_probe(model: Model, row_count: int) -> Inference:
     return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None, True, 0)
 
 
+def _predict_pairs(
+    prepared: PreparedModel, inputs: Array, requests: Sequence[Inference]
+) -> tuple[FloatArray, list[int]]:
+    tasks: list[int] = []  # these two are by pair
+    rows: list[int] = []
+    end = 0
+    for request in requests:
+        start, end = end, end + request.row_count
+        for task_index in request.task_indices:
+            tasks += [task_index] * request.row_count
+            rows += range(start, end)
+    task_indices, row_indices = np.array(tasks), None if len(rows) == end else np.array(rows)
+    probabilities = prepared.predict(inputs, task_indices, row_indices)
+    answers = prepared.model.decide_labels(probabilities, task_indices)
+    if not math.isfinite(np.add.reduce(probabilities, axis=None)):
+        answers[~np.isfinite(probabilities).all(axis=1)] = NOT_FINITE
+    return probabilities, answers.tolist()
+
+
 def _find_classes(
-    prepared: PreparedModel, inputs: Array, tasks: list[int], rows: list[int]
+    prepared: PreparedModel, inputs: Array, requests: Sequence[Inference]
 ) -> list[int]:
     """With cold caches, this loop is cheaper than the dozen NumPy functions of a softmax."""
     all_logits = prepared.compute_features(inputs).dot(prepared.weights[HEAD_WEIGHT])
     all_logits += prepared.weights[HEAD_BIAS]
-    logits_by_row, columns, labels = all_logits.tolist(), prepared.model.head_slices, []
-    for task_index, row in zip(tasks, rows):  # noqa: B905 (a keyword makes the call slow)
-        logits = logits_by_row[row][columns[task_index]]
-        labels.append(logits.index(max(logits)) if math.isfinite(sum(logits)) else NOT_FINITE)
+    logits_by_row, columns, labels, end = all_logits.tolist(), prepared.model.head_slices, [], 0
+    for request in requests:
+        rows = logits_by_row[end : (end := end + request.row_count)]
+        for task_index in request.task_indices:
+            for row in rows:
+                logits = row[columns[task_index]]
+                is_finite = math.isfinite(sum(logits))
+                labels.append(logits.index(max(logits)) if is_finite else NOT_FINITE)
     return labels

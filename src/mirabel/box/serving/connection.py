@@ -31,9 +31,9 @@ from mirabel.box.serving.tls_session import TlsSession
 
 logger = logging.getLogger(__name__)
 
-_MASK_AGE_MAX_S = 0.02
-_READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
-_READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher bits
+MASK_AGE_MAX_S = 0.02
+READ_BYTES = 152 << 10  # takes a 720p JPEG or a frame of 224x224x3 at once
+READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher bits
 # One read's requests get this long. The rest is deferred, and so gets one slice per iteration.
 _TIME_SLICE_S = 0.0005
 _QUEUED_REPLY_COUNT_MAX = 8192
@@ -74,7 +74,9 @@ def _close_on_exception(
 class Connection:
     def __init__(self, pool: "ConnectionPool", client: socket.socket) -> None:
         self._pool = pool
-        self._socket = client
+        self.socket = client
+        # It has no TLS, no unparsed input, no queued output, and at most one unsent reply.
+        self.is_plain = False
         self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
         self._reader = RequestReader(pool.heads)
         self.replies: list[Reply] = []  # those that are unsent, in the order of the requests
@@ -91,7 +93,7 @@ class Connection:
         self._keeps_alive = True  # after the newest request
         self._has_input_ended = self._is_shut_down = self._is_closed = False
         self._accepted_at_s = time.monotonic()
-        self._read_at_s = -math.inf
+        self.read_at_s = -math.inf
         self._transfer_started_at_s = math.inf  # of the incomplete request, or of the shutdown
         self._unread_since_s: float | None = None  # set if the last read left data behind
         self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
@@ -101,83 +103,78 @@ class Connection:
         self._unread_since_s = connected_at_s
         self.handle_events(select.EPOLLIN)
 
+    @_close_on_exception
     def handle_events(self, mask: int) -> None:
-        """Read once. One whole request with a known head goes straight to its handler."""
+        """Read once, unless the connection is blocked or paused."""
+        if (self._output and not self._send_queued_output()) or self._is_paused:
+            if mask & select.EPOLLIN and self._unread_since_s is None:
+                self._unread_since_s = max(self.read_at_s, self._pool.loop.unread_since_s)
+            return
+        if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
+            self._is_closing = True
+            self.flush()
         try:
-            if (self._output and not self._send_queued_output()) or self._is_paused:
-                if mask & select.EPOLLIN and self._unread_since_s is None:
-                    self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
-                return
-            if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
-                self._is_closing = True
-                self.flush()
-            try:
-                data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
-            except BlockingIOError:
-                self._unread_since_s = None
-                return
-            except OSError:
-                self.close()
-                return
-            pool, previous_read_s = self._pool, self._read_at_s
-            loop, is_drained = pool.loop, len(data) < _READ_BYTES
-            if not data:
-                self._has_input_ended = self._is_closing = True
-                self.flush()
-            elif not is_drained or mask > _READY_MASK:
-                loop.rearm(self._socket.fileno())
-            if self._is_closing:
-                return
-            now_s = self._read_at_s = time.monotonic()
-            arrival_s = loop.unread_since_s
-            if ancillary:
-                arrival_s = pool.clock.convert_timestamp(ancillary[0][2], arrival_s, now_s)
-                # The mask lacks a FIN that came after the poll, or before the first read.
-                if (
-                    mask > _READY_MASK
-                    or now_s - loop.polled_at_s > _MASK_AGE_MAX_S
-                    or previous_read_s < 0.0
-                ):
-                    arrival_s = exclude_fin(self._socket, arrival_s, now_s)
-            if self._tls is not None:
-                data = self._decrypt_input(self._tls, data)
-                if self._is_closed:
-                    return
-                if self._tls.has_input_ended:  # the timestamp is that of the close_notify
-                    arrival_s = min(arrival_s, self._get_oldest_arrival(previous_read_s))
-            if is_drained and not self.replies and (request := self._reader.match_request(data)):
-                self._unread_since_s = None
-                reply = self._call_handler(request[0], request[1], arrival_s, now_s)
-                if type(reply) is bytes:
-                    self._send_plaintext(reply)
-                else:
-                    self.replies.append(reply)
-                return
-            # The kernel stamps only the newest bytes of a read. Pipelined requests before them get
-            # the earliest time at which they can have arrived.
-            oldest_arrival_s = self._get_oldest_arrival(previous_read_s)
-            self._unread_since_s = None if is_drained else arrival_s
-            self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
-            self._reader.buffer += data
-            self._handle_requests(now_s)
-        except Exception:  # as `_close_on_exception`, without its call
-            logger.exception("connection_failed")
+            data, ancillary, _, _ = self.socket.recvmsg(READ_BYTES, ANCILLARY_BYTES)
+        except BlockingIOError:
+            self._unread_since_s = None
+        except OSError:
             self.close()
+        else:
+            self.handle_input(data, ancillary, mask)
+
+    @_close_on_exception
+    def handle_input(self, data: bytes, ancillary: list[tuple[int, int, bytes]], mask: int) -> None:
+        """Handle the result of one `recvmsg` of up to `READ_BYTES`."""
+        pool, previous_read_s, self.is_plain = self._pool, self.read_at_s, False
+        loop, is_drained = pool.loop, len(data) < READ_BYTES
+        if not data:
+            self._has_input_ended = self._is_closing = True
+            self.flush()
+        elif not is_drained or mask > READY_MASK:
+            loop.rearm(self.socket.fileno())
+        if self._is_closing:
+            return
+        now_s = self.read_at_s = time.monotonic()
+        arrival_s = loop.unread_since_s
+        if ancillary:
+            arrival_s = pool.clock.convert_timestamp(ancillary[0][2], arrival_s, now_s)
+            # The mask lacks a FIN that came after the poll, or before the first read.
+            is_mask_old = now_s - loop.polled_at_s > MASK_AGE_MAX_S or previous_read_s < 0.0
+            if mask > READY_MASK or is_mask_old:
+                arrival_s = exclude_fin(self.socket, arrival_s, now_s)
+        if self._tls is not None:
+            data = self._decrypt_input(self._tls, data)
+            if self._is_closed:
+                return
+            if self._tls.has_input_ended:  # the timestamp is that of the close_notify
+                arrival_s = min(arrival_s, self._get_oldest_arrival(previous_read_s))
+        # The kernel stamps only the newest bytes of a read. Pipelined requests before them get
+        # the earliest time at which they can have arrived.
+        oldest_arrival_s = self._get_oldest_arrival(previous_read_s)
+        self._unread_since_s = None if is_drained else arrival_s
+        self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
+        self._reader.buffer += data
+        self._handle_requests(now_s)
+        is_busy = self._output or self._is_paused or self._is_closing or self._reader.is_incomplete
+        self.is_plain = is_drained and len(self.replies) < 2 and not (is_busy or self._tls)
 
     def _get_oldest_arrival(self, previous_read_s: float) -> float:
         return self._unread_since_s or max(previous_read_s, self._pool.loop.unread_since_s)
 
-    def send_reply(self, reply: PendingReply, content: bytes) -> bool:
+    def send_reply(self, reply: PendingReply, content: bytes, has_version: bool = True) -> bool:
         """Complete `reply`. Return False if it is part of a pipeline, which then needs `flush`."""
-        self.has_unsent_version, replies = True, self.replies
-        if len(replies) != 1 or replies[0] is not reply or self._is_closing:
-            reply.content = content
+        if self.is_plain:
+            try:
+                if not (content := content[self.socket.send(content) :]):
+                    self.replies.clear()
+                    return True
+            except OSError:
+                pass  # `flush` meets it again
+        self.has_unsent_version |= has_version
+        reply.content = content
+        if len(self.replies) > 1 or self._is_closing:
             return False
-        replies.clear()
-        if self._tls is None:
-            self._send_output(content)
-        else:
-            self._send_plaintext(content)
+        self.flush()
         return True
 
     def get_reply_index(self) -> int:
@@ -197,9 +194,9 @@ class Connection:
         """Return whether the kernel will take this request's reply even if nobody reads it."""
         if self._output or self._is_closed or self.get_reply_index() > self.flushed_count:
             return False
-        (queued_bytes,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
+        (queued_bytes,) = struct.unpack("i", fcntl.ioctl(self.socket, termios.TIOCOUTQ, bytes(4)))
         # Up to half of the buffer is the kernel's own overhead.
-        capacity_bytes = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
+        capacity_bytes = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
         return bool(queued_bytes + byte_count <= capacity_bytes)
 
     def delay_swap_for(self, reply: Reply) -> None:
@@ -246,7 +243,7 @@ class Connection:
     def refuse(self, error: HttpError) -> None:
         """Answer with `error` after the pending replies, and end the connection."""
         self.replies.append(error.encode_reply())
-        self._is_closing = self._is_refused = True
+        self._is_closing, self._is_refused, self.is_plain = True, True, False
         self._transfer_started_at_s = math.inf  # a pending reply may take longer than a transfer
         self._discard_input()
         self.flush()
@@ -266,14 +263,14 @@ class Connection:
 
     def get_idle_order(self) -> tuple[float, float]:
         """Sort connections that were never used first, and then the least recently used."""
-        return self._read_at_s, self._accepted_at_s
+        return self.read_at_s, self._accepted_at_s
 
     def close_if_idle(self, since_s: float) -> bool:
         """Return whether the connection has had no request since `since_s`, and so was closed."""
         if self.replies or self._output or self._is_paused or max(self.get_idle_order()) > since_s:
             return False
         with contextlib.suppress(OSError):
-            if self._socket.recv(1, socket.MSG_PEEK):
+            if self.socket.recv(1, socket.MSG_PEEK):
                 return False
         self.refuse_next_request(_IDLE_REFUSAL)
         self.close()
@@ -294,13 +291,14 @@ class Connection:
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = self._is_closing = self._is_paused = True
+            self.is_plain = False
             self._pool.unsent_bytes -= len(self._output)
             self._output.clear()
             self._report_sent_replies(len(self.replies))
             self.replies.clear()
             self._discard_input()
-            self._pool.remove_connection(self, self._socket.fileno())
-            self._socket.close()
+            self._pool.remove_connection(self, self.socket.fileno())
+            self.socket.close()
 
     def _call_handler(self, handler: Handler, body: Body, arrival_s: float, now_s: float) -> Reply:
         """If the request becomes a job, pause the connection until its end."""
@@ -333,9 +331,9 @@ class Connection:
             self._transfer_started_at_s = math.inf
             self._account_input()
         if tls.has_input_ended:  # the next read ends the connection, after these requests
-            self._pool.loop.rearm(self._socket.fileno())
+            self._pool.loop.rearm(self.socket.fileno())
         if handshake := tls.take_output():
-            self._pool.waited_on_at_s = self._read_at_s
+            self._pool.waited_on_at_s = self.read_at_s
             self._send_output(handshake)
         return plaintext
 
@@ -388,7 +386,7 @@ class Connection:
             self.flush()
         elif not self._is_closed:
             self._is_paused = False
-            self._pool.loop.rearm(self._socket.fileno())
+            self._pool.loop.rearm(self.socket.fileno())
             self._handle_requests(time.monotonic())
 
     def _count_input_bytes(self) -> int:
@@ -420,6 +418,7 @@ class Connection:
         """Send or queue `data`. No request is parsed while output is queued."""
         sent_bytes = 0 if self._output else self._write_socket(data)
         if sent_bytes < len(data) and not self._is_closed:
+            self.is_plain = False
             self._output += memoryview(data)[sent_bytes:]
             self._pool.unsent_bytes += len(data) - sent_bytes
             self._pool.blocked_connections.setdefault(self, time.monotonic())
@@ -430,7 +429,7 @@ class Connection:
     def _write_socket(self, data: Body) -> int:
         """Return how many bytes the kernel took. An error closes the connection."""
         try:
-            return self._socket.send(data)
+            return self.socket.send(data)
         except BlockingIOError:
             return 0
         except OSError:
@@ -448,7 +447,7 @@ class Connection:
         self.has_unsent_version = bool(self._versioned_reply_ids)
         if self._transfer_started_at_s < math.inf:  # the rest of the request was not being read
             self._transfer_started_at_s = time.monotonic()
-        self._pool.loop.rearm(self._socket.fileno())
+        self._pool.loop.rearm(self.socket.fileno())
         if self._resumes_after_output:
             self._resumes_after_output = False
             self._pool.loop.defer(self._resume)
@@ -471,7 +470,7 @@ class Connection:
             self._transfer_started_at_s = time.monotonic()
             self._discard_input()
             with contextlib.suppress(OSError):
-                self._socket.shutdown(socket.SHUT_WR)
+                self.socket.shutdown(socket.SHUT_WR)
 
 
 class ConnectionPool:
@@ -493,6 +492,7 @@ class ConnectionPool:
         self.settings = settings
         self.tls_context = tls_context
         self.connections: set[Connection] = set()
+        self.connections_by_descriptor: dict[int, Connection] = {}
         # Those with output that the kernel has not taken, and since when, the oldest first.
         self.blocked_connections: dict[Connection, float] = {}
         # Those in which a reply that names the served version is behind an incomplete one.
@@ -543,6 +543,7 @@ class ConnectionPool:
     def remove_connection(self, connection: Connection, descriptor: int) -> None:
         self.loop.unregister(descriptor)
         self.connections.discard(connection)
+        del self.connections_by_descriptor[descriptor]
         self.blocked_connections.pop(connection, None)
         self.swap_delaying_connections.discard(connection)
 
@@ -550,5 +551,6 @@ class ConnectionPool:
         client.setblocking(False)
         connection = Connection(self, client)
         self.connections.add(connection)
+        self.connections_by_descriptor[client.fileno()] = connection
         self.loop.register(client.fileno(), connection.handle_events)
         return connection

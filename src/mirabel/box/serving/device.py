@@ -26,6 +26,8 @@ from mirabel.scheduling.meter import IdleAccount, Meter
 _INLINE_COMPUTE_MAX_S = 0.035
 # A replayed batch is computed after it has ended, so that may take at most this part of its time.
 _REPLAY_COMPUTE_FRACTION_MAX = 0.25
+# Below this part, the caller may compute it even later, in one pass with the batches after it.
+DEFERRED_COMPUTE_FRACTION_MAX = 0.125
 _NO_IDLE_UNITS = IdleAccount(0.0, 0.0, 0.0)
 
 
@@ -59,7 +61,7 @@ class Device:
             )
             shared_state.publish_device(0.0, self._meter.idle_account)
         self.is_metered = self._meter is not None
-        self.can_replay = False  # judged by the last batch
+        self.can_replay = self.can_defer = False  # judged by the last batch
         # The shortest measured batch, without the time in which other processes had the CPU.
         self.duration_min_s = math.inf
         self._native_busy_s = 0.0
@@ -70,9 +72,9 @@ class Device:
         """Run a batch of zeros to its end, blocking the calling thread, and return its duration."""
         requests = [create_probe(loaded.model, row_count)]
         now_s, cpu_before_s = time.monotonic(), time.thread_time()
-        metered_s = self._start_meter(row_count, now_s)
+        metered_s = self.start_meter(row_count, now_s)
         completion = self._compute_batch(loaded, requests, now_s, metered_s)
-        unloaded_s = max(metered_s or 0.0, time.thread_time() - cpu_before_s)
+        unloaded_s = max(metered_s, time.thread_time() - cpu_before_s)
         self.duration_min_s = min(self.duration_min_s, unloaded_s)
         time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
         return completion.duration_s
@@ -94,7 +96,7 @@ class Device:
             row_count += request.row_count
             if request.images is not None:
                 images_s += request.images.decode_s
-        metered_s = self._start_meter(row_count, now_s)
+        metered_s = self.start_meter(row_count, now_s)
         fraction = _REPLAY_COMPUTE_FRACTION_MAX if self.can_replay else 1.0
         if fraction * predicted_s + max(images_s, decode_s) <= _INLINE_COMPUTE_MAX_S:
             self._completion = self._compute_batch(loaded, requests, now_s, metered_s, images_s)
@@ -118,10 +120,17 @@ class Device:
         self._native_busy_s += busy_s
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
 
-    def _start_meter(self, row_count: int, now_s: float) -> float | None:
+    def get_metered_duration(self, row_count: int) -> float:
+        """Return how long a batch takes, or 0 unless the device is metered and keeps its speed."""
+        if self._meter is None or self._get_budget_factor() != self._budget_factor:
+            return 0.0
+        return self._meter.get_batch_duration(row_count)
+
+    def start_meter(self, row_count: int, now_s: float) -> float:
+        """Charge a batch, without computing it. Return its duration, or 0 if there is no meter."""
         meter = self._meter
         if meter is None:
-            return None
+            return 0.0
         factor = self._get_budget_factor()
         if factor != self._budget_factor:
             self._budget_factor = factor
@@ -135,7 +144,7 @@ class Device:
         loaded: LoadedModel,
         requests: Sequence[Inference],
         started_at_s: float,
-        metered_s: float | None,
+        metered_s: float,
         images_s: float = 0.0,
     ) -> Completion:
         cpu_before_s, decode_s, decode_cpu_s = time.thread_time(), 0.0, 0.0
@@ -145,8 +154,9 @@ class Device:
             decode_cpu_s = time.thread_time() - cpu_before_s
         result = compute_batch(loaded, requests)
         cpu_s = time.thread_time() - cpu_before_s
-        if metered_s is not None:
+        if self.is_metered:
             self.can_replay = cpu_s <= _REPLAY_COMPUTE_FRACTION_MAX * metered_s
+            self.can_defer = cpu_s <= DEFERRED_COMPUTE_FRACTION_MAX * metered_s
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
             duration_s = metered_s if metered_s > cpu_s else cpu_s
             decode_s = decode_cpu_s and min(decode_cpu_s, duration_s - metered_s)

@@ -16,6 +16,7 @@ from mirabel.box.serving.batches import (
 from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
+from mirabel.box.serving.replay import MeteredBatch, Replay
 from mirabel.box.serving.reservations import Reservation
 from mirabel.box.serving.workers import WorkerPool
 from mirabel.box.shared_state import SharedState
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 _LOG_INTERVAL_S = 1.0
 # Admission stops once repairs of the plan have displaced a reservation for this many deadlines.
 _RESERVATION_DEADLINE_COUNT = 4
+_DEFERRED_ROW_COUNT_MAX = 16  # a larger request may need the device's thread
 
 
 class Responder(Protocol):
@@ -60,6 +62,8 @@ class InferenceEngine:
         self._pinned_count = 0
         self._running: list[Inference] | None = None
         self._finished: list[tuple[list[Inference], Completion]] = []  # and not yet answered
+        self._replay = Replay(device, self._send_result)
+        self._has_large_request = False  # since the queue was last empty
         self._reservation: Reservation | None = None  # the latest; another thread sets it
         self._running_reservation: Reservation | None = None
         self._predicted_s = 0.0
@@ -78,7 +82,7 @@ class InferenceEngine:
 
     def can_swap_model(self) -> bool:
         """Return whether no admitted request depends on the current version."""
-        if self._running is not None or self._finished:  # a probe is a batch with no request
+        if self._running is not None or self._finished or self._replay.ended:  # a probe too
             return False
         if self._workers and self._workers.is_busy():
             return False
@@ -89,7 +93,7 @@ class InferenceEngine:
     def swap_model(self) -> None:
         if self.next_loaded and self.core:
             if self.is_changing_runtime():
-                self._device.can_replay = False  # until one of its batches has shown that
+                self._device.can_replay = self._device.can_defer = False  # until a batch shows it
             previous, loaded = self.loaded, self.next_loaded
             self.loaded, self.next_loaded, self.is_swap_overdue = loaded, None, False
             if loaded.worker_count == 1:
@@ -125,6 +129,23 @@ class InferenceEngine:
         if now_s - arrival_s <= core.unchecked_age_s:
             return None
         return core.check_arrival(arrival_s, now_s) or core.check_overload(task_indices)
+
+    def submit_rows(self, requests: Sequence[Inference], index: int, now_s: float) -> int:
+        """Admit `requests[index:]` up to the first that needs `submit`, and return its index."""
+        core, end = self.core, index
+        if core is None or self.closed_reason or self.next_loaded or self._reservation:
+            return index
+        while (end := core.submit_rows(requests, end, now_s)) < len(requests):
+            can_start = self._running is None and core.is_replaying
+            if not (can_start and self._run_device(core, now_s, requests[end].arrival_s)):
+                break
+        offered, backlog = self._offered, self._backlog
+        for request in requests[index:end]:
+            for task_index in request.task_indices:
+                offered[task_index] += 1
+                backlog[task_index] += 1
+        self.pending_count += end - index
+        return end
 
     def check_decoding(self, arrival_s: float, now_s: float) -> str | None:
         """Refuse a request whose decoding has taken too long. The caller counts the refusal."""
@@ -163,8 +184,8 @@ class InferenceEngine:
             is_pipelined,
         ):
             return self.count_refusal(reason, task_indices, row_count)
-        if request.is_pinned:
-            self._pinned_count += 1
+        self._pinned_count += request.is_pinned
+        self._has_large_request |= request.images is not None or row_count > _DEFERRED_ROW_COUNT_MAX
         self.pending_count += 1
         for task_index in task_indices:
             self._offered[task_index] += row_count
@@ -221,7 +242,7 @@ class InferenceEngine:
         """`busy_since_s` is when the event loop last slept."""
         if not (core := self.core):
             return math.inf, False
-        if self._finished or core.expired:  # a job has advanced the replay
+        if self._replay.ended or self._finished or core.expired:  # a job has advanced the replay
             return now_s, False
         if self._workers and self._workers.has_ended_batch():
             return now_s, False
@@ -229,7 +250,10 @@ class InferenceEngine:
         core.has_drift = bool(self._shared_state.has_drift[0])
         core.is_replaying = self._device.can_replay
         may_defer_input = may_defer_input and not job_count
-        completion_s = math.inf if self._running is None else self._device.get_completion_time()
+        completion_s = math.inf
+        if self._running is not None:
+            metered = self._replay.running
+            completion_s = metered.end_s if metered else self._device.get_completion_time()
         return core.plan_wait(now_s, completion_s, may_defer_input and not core.is_saturated)
 
     def run_batches(self, now_s: float, until_s: float) -> None:
@@ -244,12 +268,18 @@ class InferenceEngine:
                 self._run_workers(core, self._workers, may_start=until_s > -math.inf)
             elif until_s > -math.inf and self._running is None:
                 self._run_device(core, now_s, until_s)
+            if self._replay.ended and (until_s > -math.inf or not self._may_read_first(core)):
+                self._replay.answer_batches()
             if self._finished:
                 self._send_answers()
             if expired := core.expired:
                 core.expired = []
                 self.responder.send_late(expired)
                 self._remove_requests(expired)
+
+    def _may_read_first(self, core: ServingCore[Inference]) -> bool:
+        """Return whether answers may wait for the input, whose batch would share their pass."""
+        return core.has_target and not (self.next_loaded or core.host.has_recent_stop)
 
     def _run_workers(
         self, core: ServingCore[Inference], workers: WorkerPool, may_start: bool
@@ -267,25 +297,51 @@ class InferenceEngine:
         self._finished.append((requests, completion))
         self._send_answers()
 
-    def _run_device(self, core: ServingCore[Inference], now_s: float, until_s: float) -> None:
-        while (loaded := self.loaded) and (batch := core.start_batch(now_s, until_s)):
-            self._running = [entry.request for entry in batch.entries]
+    def _run_device(self, core: ServingCore[Inference], now_s: float, until_s: float) -> bool:
+        """Return whether a batch has started."""
+        device, loaded, has_started = self._device, self.loaded, False
+        if loaded is None:
+            return False
+        may_defer = core.is_replaying and device.can_defer and not self._has_large_request
+        if may_defer and (batch := core.replay_batch(now_s, until_s, device.get_metered_duration)):
+            requests = [entry.request for entry in batch.entries]
+            duration_s = device.start_meter(batch.row_count, batch.start_s)
+            self._replay.ended.append(MeteredBatch(loaded, requests, duration_s, batch.end_s))
+            self.counters.batch_count += 1
+            return True
+        while batch := core.start_batch(now_s, until_s):
+            self._running = requests = [entry.request for entry in batch.entries]
             if batch.is_reservation and (reservation := self._reservation):
                 self._running_reservation = reservation
                 reservation.started.set()
                 break
-            self._predicted_s = core.latency.predict_duration(batch.row_count)
+            self._predicted_s, has_started = core.latency.predict_duration(batch.row_count), True
             self.counters.batch_count += 1
             selected = loaded.stable if batch.is_stable and loaded.stable else loaded
-            inputs = self._running or [create_probe(loaded.model, 1)]
-            self._device.start_batch(
+            if may_defer and requests:
+                duration_s = device.start_meter(batch.row_count, batch.start_s)
+                end_s = batch.start_s + duration_s
+                self._replay.running = MeteredBatch(selected, requests, duration_s, end_s)
+                self._finish_batch(core, now_s)
+                continue
+            inputs = requests or [create_probe(loaded.model, 1)]
+            device.start_batch(
                 selected, inputs, self._predicted_s, batch.start_s, decode_s=batch.decode_s
             )
             self._finish_batch(core, time.monotonic())
             if not core.is_replaying:  # input is read between two batches
                 break
+        return has_started
 
     def _finish_batch(self, core: ServingCore[Inference], now_s: float) -> None:
+        if (metered := self._replay.running) is not None:
+            if metered.end_s <= now_s:
+                self._running = self._replay.running = None
+                self._replay.ended.append(metered)
+                if metered.duration_s > 1.1 * self._predicted_s:
+                    self._slowed_at_s = now_s
+                core.finish_batch(metered.duration_s, now_s)
+            return
         if self._running_reservation is not None:
             if self._running_reservation.is_finished:
                 self._running = self._running_reservation = None
@@ -309,14 +365,11 @@ class InferenceEngine:
     def _send_answers(self) -> None:
         while self._finished:
             requests, completion = self._finished.pop(0)
-            self.responder.send_answers(requests, completion.result)
-            cameras = self.cameras
-            for request in requests:
-                if request.error is None:
-                    cameras.add_frame(request.camera, request.inputs, request.arrival_s)
-                else:
-                    cameras.record_failure(request.camera, request.arrival_s)
-            self._remove_requests(requests)
+            self._send_result(requests, completion.result)
+
+    def _send_result(self, requests: list[Inference], result: BatchResult | None) -> None:
+        self.responder.send_answers(requests, result)
+        self._remove_requests(requests)
 
     def record_late_request(self, now_s: float, cause: str | None = None) -> str:
         """Count a request that missed its deadline, and return the cause. A 504 passes none."""
@@ -352,3 +405,5 @@ class InferenceEngine:
         if self._pinned_count:
             self._pinned_count -= sum([request.is_pinned for request in requests])
         self.pending_count -= len(requests)
+        if not self.pending_count:
+            self._has_large_request = False

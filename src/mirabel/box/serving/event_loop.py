@@ -26,6 +26,8 @@ class EventLoop:
     def __init__(self, on_events: Callable[[], None]) -> None:
         """`on_events` is called after each poll that reports input, before any handler."""
         self._on_events = on_events
+        # Gets the events before their handlers do, and removes one or more, or returns False.
+        self.take_events: Callable[[deque[tuple[int, int]]], bool] = lambda events: False
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
         self._events: deque[tuple[int, int]] = deque()
@@ -90,9 +92,10 @@ class EventLoop:
             if time.monotonic() > slice_end_s - _TIME_SLICE_S / 2:
                 break
         while events:
-            descriptor, mask = events.popleft()
-            if handler := handlers.get(descriptor):
-                handler(mask)
+            if not self.take_events(events):
+                descriptor, mask = events.popleft()
+                if handler := handlers.get(descriptor):
+                    handler(mask)
             if time.monotonic() > slice_end_s:
                 break
             if self._is_rearmed and not events:  # or each part of a body would wait for a batch

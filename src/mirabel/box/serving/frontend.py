@@ -7,12 +7,14 @@ import ssl
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.serving.acceptor import Acceptor
+from mirabel.box.serving.answers import AnswerSender
 from mirabel.box.serving.arrival import ArrivalClock
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import HeadCache
 from mirabel.box.serving.inference import InferenceEndpoint
+from mirabel.box.serving.intake import Intake
 from mirabel.box.serving.jobs import JobRunner
 from mirabel.box.serving.label_queue import LabelQueue
 from mirabel.box.serving.label_requests import LabelRequests
@@ -45,15 +47,11 @@ class HttpFrontend:
         )
         self._frames = frames = _open_frames(config, model, shared_state)
         deadline_s = config.fleet.deadline_ms / 1000
-        engine.responder = inference = InferenceEndpoint(
-            model,
-            engine,
-            answers,
-            frames,
-            deadline_s,
-            serving.batch_rows_max,
-            settings.unique_request_ids,
-            serving.tasks,
+        engine.responder = AnswerSender(
+            engine, answers, frames, deadline_s, settings.unique_request_ids
+        )
+        inference = InferenceEndpoint(
+            model, engine, deadline_s, serving.batch_rows_max, serving.tasks
         )
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
         label_queue = LabelQueue(config, model, shared_state)
@@ -73,6 +71,7 @@ class HttpFrontend:
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
         self.pool.refusal_counts = self.jobs.refusal_counts = engine.counters.refusals
         self.pool.on_late_refusal = functools.partial(engine.record_late_request, cause="refusal")
+        loop.take_events = Intake(self.pool, engine, inference.templates).read_requests
         self.acceptor = Acceptor(listener, self.pool, deadline_s)
 
     def run_jobs(self) -> float:

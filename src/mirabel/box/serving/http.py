@@ -70,7 +70,7 @@ class RequestHead:
     expects_continue: bool
     is_compressed: bool
     body_bytes_max: int = 0
-    plain_bytes: int = -1  # the whole request's size, if it is not chunked and keeps alive
+    text: bytes = b""  # the head's bytes, if its request is not chunked and keeps alive
 
     def check_body_size(self, byte_count: int) -> None:
         if byte_count > self.body_bytes_max:
@@ -204,7 +204,7 @@ class HeadCache(Generic[H]):
         entry = (head, self._route(head))
         head.check_body_size(head.body_bytes or 0)
         if head.body_bytes is not None and head.keep_alive:
-            head.plain_bytes = len(data) + head.body_bytes
+            head.text = data
         if len(self.entries) >= _HEAD_CACHE_COUNT_MAX:
             self.entries.clear()
         self.entries[data] = entry
@@ -238,19 +238,6 @@ class RequestReader(Generic[H]):
     def count_bytes(self) -> int:
         """Return the size of the input that is held. Parsed chunks are held twice."""
         return len(self.buffer) + (len(self._chunks[1].body) if self._chunks else 0)
-
-    def match_request(self, data: bytes) -> tuple[H, bytes] | None:
-        """Return the route and body if `data` is exactly one plain request with a known head.
-
-        This is a shortcut for the usual read. Otherwise, append `data` to `buffer`.
-        """
-        if self.buffer or self._entry:
-            return None
-        body_start = data.find(_HEAD_END) + 4
-        entry = self._cache.entries.get(data[:body_start])
-        if entry is None or entry[0].plain_bytes != len(data):
-            return None
-        return entry[1], data[body_start:]
 
     def read_request(self) -> tuple[RequestHead, H, Body] | None:
         """Return the next complete request with its route and body, if there is one."""

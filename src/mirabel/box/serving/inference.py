@@ -1,23 +1,21 @@
-"""The inference routes: decode a request, submit it to the engine, and send its reply."""
+"""The inference routes: decode any request, and submit it to the engine."""
 
 import functools
 import time
-from bisect import bisect_left
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Mapping
 
 import msgspec
 
 from mirabel.box.cameras import REPLACEMENT_TIMEOUT_S
 from mirabel.box.encoded_images import EncodedImages
-from mirabel.box.serving.batches import NOT_FINITE, BatchResult, Inference
+from mirabel.box.serving.answers import Exchange, create_image_error
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
 from mirabel.box.serving.inputs import JSON_STEP_BYTES
+from mirabel.box.serving.intake import TemplateTable
 from mirabel.box.serving.jobs import Job, Reply, Steps
-from mirabel.box.serving.metrics import LATENCY_BOUNDS_S
-from mirabel.box.serving.outputs import ALL_TASKS, Layout, encode_provenance
+from mirabel.box.serving.outputs import ALL_TASKS, Layout
 from mirabel.box.serving.protocol import (
     Request,
     RequestDecoder,
@@ -25,22 +23,17 @@ from mirabel.box.serving.protocol import (
     RequestTemplate,
     parse_request,
 )
-from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
+from mirabel.box.serving.refusals import REFUSAL_REPLIES
 from mirabel.box.serving.row_counts import find_row_count
 from mirabel.box.serving.task_defaults import TaskDefaults
-from mirabel.box.storage.frame_queue import FrameQueue
-from mirabel.box.storage.label_tokens import generate_tokens, is_uuid
-from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.cameras import NAMED_CAMERA_COUNT_MAX
-from mirabel.scheduling.settings import TaskServingSettings
+from mirabel.scheduling.arrivals import get_route
+from mirabel.scheduling.settings import DEFAULT_PRIORITY, TaskServingSettings
 
 _TEMPLATE_COUNT_MAX = 16  # for each head; a template names one camera
-_CAMERA_RECORD_INTERVAL_S = 0.25  # the resolution of the time of a camera's last request
-_FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
-_NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()
 _CAMERA_LIMIT_REPLY = HttpError(
     400,
     f"parameters.camera is a new name, but {NAMED_CAMERA_COUNT_MAX} other cameras, the limit, have "
@@ -63,35 +56,18 @@ class InferenceRoute(msgspec.Struct):
 _UndecodedRequest = tuple[InferenceRoute, Connection, RequestDecoder, Body, float]
 
 
-class _Exchange(Inference, gc=False):
-    connection: Connection
-    reply_index: int
-    id: str
-    layout: Layout
-    content: bytes | None = None
-
-
 class InferenceEndpoint:
-    """It is also the engine's `Responder`."""
-
     def __init__(
         self,
         model: Model,
         engine: InferenceEngine,
-        answers: RecentAnswers,
-        frames: FrameQueue | None,
         deadline_s: float,
         row_count_max: int,
-        has_unique_ids: bool = False,
         task_settings: Mapping[str, TaskServingSettings] | None = None,
     ) -> None:
         self._model = model
         self._engine = engine
-        self._answers = answers
-        self._frames = frames
-        self._tokens = generate_tokens()
-        self._has_unique_ids = has_unique_ids
-        self._deadline_s = deadline_s
+        self.templates = TemplateTable()
         self._defaults = TaskDefaults(task_settings or {}, deadline_s)
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
@@ -152,6 +128,8 @@ class InferenceEndpoint:
         reason = engine.check_arrival(decoder.task_indices, arrival_s, now_s)
         for template in route.templates:
             if match := template.match_body(body):
+                if route.head.text and route.version is None:
+                    self.templates.add_template(decoder.model, route.head.text, template)
                 if reason:
                     return self._refuse(reason, connection, arrival_s, template.kind.layout)
                 return self._submit(route, connection, template.kind, match, arrival_s, now_s)
@@ -162,67 +140,6 @@ class InferenceEndpoint:
         check_deadline = functools.partial(self._check_arrival, undecoded)
         check_expiry = functools.partial(self._check_decoding, undecoded)
         return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
-
-    def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> None:
-        """Without `result`, the model has raised an exception."""
-        if result is None:
-            for exchange in exchanges:
-                self._send_error(exchange, _FAILURE_REPLY)
-            return
-        counters, (version, variant, _, _) = self._engine.counters, result.provenance
-        plain_fields, token_fields = encode_provenance(*result.provenance)
-        first_pair, answered, pipelines = 0, [], set()
-        all_labels, tokens, latency_counts = result.labels, self._tokens, counters.latency_counts
-        has_failures, has_unique_ids = NOT_FINITE in all_labels, self._has_unique_ids
-        for exchange in exchanges:
-            request_id, layout, token = exchange.id, exchange.layout, next(tokens)
-            fields = token_fields % token if request_id else plain_fields
-            content = layout.encode_reply(request_id, fields, result, first_pair)
-            labels = all_labels[first_pair : (first_pair := first_pair + layout.pair_count)]
-            if (now_s := time.monotonic()) > exchange.deadline_s:
-                content = LATE_REPLIES[self._engine.record_late_request(now_s)]
-            elif exchange.error is not None:
-                content = _create_image_error(exchange.error).encode_reply()
-            elif has_failures and NOT_FINITE in labels:
-                content = _NOT_FINITE_REPLY
-            else:
-                latency_s = now_s - exchange.arrival_s
-                latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
-                counters.latency_sum_s += latency_s
-                if request_id:
-                    answered.append(
-                        AnsweredRequest(
-                            token,
-                            request_id,
-                            has_unique_ids or is_uuid(request_id),
-                            layout.task_indices,
-                            exchange.inputs,
-                            labels,
-                            version,
-                            variant,
-                        )
-                    )
-            if not exchange.connection.send_reply(exchange, content):
-                exchange.connection.delay_swap_for(exchange)
-                pipelines.add(exchange.connection)
-                if now_s <= exchange.deadline_s:
-                    on_sent = functools.partial(self._record_sent_answer, exchange.arrival_s)
-                    exchange.connection.watch_reply(exchange.reply_index, on_sent)
-        for connection in pipelines:
-            connection.flush()
-        if answered:
-            if self._frames is not None:
-                self._frames.add_requests(answered)
-            self._answers.add_requests(answered, now_s)
-
-    def send_late(self, exchanges: Sequence[Any]) -> None:
-        for exchange in exchanges:
-            cause = self._engine.record_late_request(time.monotonic())
-            self._send_error(exchange, LATE_REPLIES[cause])
-
-    def _send_error(self, exchange: _Exchange, content: bytes) -> None:
-        exchange.content = content
-        exchange.connection.flush()
 
     def _get_decoder(self, model_name: str) -> RequestDecoder:
         model, decoder = self.get_model(), self._decoders.get(model_name)
@@ -254,10 +171,6 @@ class InferenceEndpoint:
                 return REFUSAL_REPLIES[reason]
         record(task_indices, row_count, arrival_s, "refusal", time.monotonic())
         return REFUSAL_REPLIES[reason]
-
-    def _record_sent_answer(self, arrival_s: float, now_s: float) -> None:
-        if now_s - arrival_s > self._deadline_s:
-            self._engine.record_late_request(now_s, "pipeline")
 
     def _refuse_undecoded(self, reason: str, request: _UndecodedRequest) -> bytes:
         route, connection, decoder, body, arrival_s = request
@@ -329,7 +242,11 @@ class InferenceEndpoint:
         names = [tasks[index].name for index in layout.task_indices]
         timeout_s = self._defaults.get_timeout_s(names, request.timeout_s)
         priority = self._defaults.get_priority(names, request.priority)
-        return RequestKind(layout, timeout_s, request.camera_name, priority)
+        kind = RequestKind(layout, timeout_s, request.camera_name, priority)
+        is_default = (timeout_s, priority) == (self._defaults.deadline_s, DEFAULT_PRIORITY)
+        if is_default and layout.row_count == 1 and not layout.output_s:
+            kind.route = get_route(layout.task_indices)
+        return kind
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape, self._model.spec.get_fourth_channel())
@@ -339,7 +256,7 @@ class InferenceEndpoint:
             try:
                 images.add_file(file)
             except InputError as error:
-                raise _create_image_error(str(error)) from None
+                raise create_image_error(str(error)) from None
         return images
 
     def _submit(
@@ -356,14 +273,11 @@ class InferenceEndpoint:
         engine, layout, is_pinned = self._engine, kind.layout, route.version is not None
         if route.version is not None and not engine.closed_reason:
             self.check_version(route.version)
-        if arrival_s - kind.recorded_at_s > _CAMERA_RECORD_INTERVAL_S:
-            camera = engine.cameras.record_request(kind.camera_name, layout.task_indices, arrival_s)
-            if camera is None:
-                return _CAMERA_LIMIT_REPLY
-            kind.camera, kind.recorded_at_s = camera, arrival_s
+        if arrival_s > kind.recorded_until_s and not kind.record_camera(engine.cameras, arrival_s):
+            return _CAMERA_LIMIT_REPLY
         if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):
             return self._refuse("no_model", connection, arrival_s, layout)
-        exchange = _Exchange(
+        exchange = Exchange(
             layout.task_indices,
             layout.row_count,
             arrival_s,
@@ -377,14 +291,11 @@ class InferenceEndpoint:
             connection,
             connection.get_reply_index() if connection.replies else connection.flushed_count,
             content[0],
-            layout,
+            kind,
+            None,
         )
         is_pipelined = exchange.reply_index > connection.flushed_count
         if reason := engine.submit(exchange, now_s, layout.output_s, kind.priority, is_pipelined):
             tasks, row_count = layout.task_indices, layout.row_count
             return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
         return exchange
-
-
-def _create_image_error(message: str) -> HttpError:
-    return HttpError(400, f"invalid encoded_image: {message[:200]}")

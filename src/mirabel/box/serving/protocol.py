@@ -7,6 +7,7 @@ from typing import Annotated, Any
 import msgspec
 import numpy as np
 
+from mirabel.box.cameras import CameraTable
 from mirabel.box.serving.http import Body, HttpError
 from mirabel.box.serving.inputs import (
     JSON_STEP_BYTES,
@@ -34,6 +35,7 @@ _CameraName = Annotated[
 ]
 
 _LAYOUT_COUNT_MAX = 256
+_CAMERA_RECORD_INTERVAL_S = 0.25  # the resolution of the time of a camera's last request
 _NULL = msgspec.Raw(b"null")
 
 
@@ -131,8 +133,16 @@ class RequestKind(msgspec.Struct, gc=False):
     timeout_s: float
     camera_name: str
     priority: int = DEFAULT_PRIORITY
-    camera: int = 0  # its index, once `recorded_at_s` is set
-    recorded_at_s: float = -math.inf  # when the cameras' table last heard of such a request
+    route: int | None = None  # as in `ServingCore.submit_rows`
+    camera: int = 0  # its index, once `record_camera` has succeeded
+    recorded_until_s: float = -math.inf  # a later request must call that
+
+    def record_camera(self, cameras: CameraTable, arrival_s: float) -> bool:
+        """Return False if the camera is new, and every index is in use."""
+        camera = cameras.record_request(self.camera_name, self.layout.task_indices, arrival_s)
+        if camera is not None:
+            self.camera, self.recorded_until_s = camera, arrival_s + _CAMERA_RECORD_INTERVAL_S
+        return camera is not None
 
 
 class RequestTemplate(msgspec.Struct, gc=False):
@@ -146,6 +156,13 @@ class RequestTemplate(msgspec.Struct, gc=False):
     json_bytes: int
     body_bytes: int
     float_dtype: np.dtype[Any] | None  # None if any bytes are valid rows
+
+    def prepend_head(self, head: bytes) -> "RequestTemplate":
+        """Return a template that matches the whole HTTP request in place of its body."""
+        offsets = (self.id_start, self.id_end, self.json_bytes, self.body_bytes)
+        id_start, id_end, json_bytes, body_bytes = (len(head) + offset for offset in offsets)
+        arguments = (self.suffix, id_start, id_end, json_bytes, body_bytes, self.float_dtype)
+        return RequestTemplate(self.kind, head + self.prefix, *arguments)
 
     def match_body(self, body: Body) -> tuple[str, Body] | None:
         """Return the id and the rows, or None unless `body` is such a request, and is valid."""

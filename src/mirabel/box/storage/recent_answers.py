@@ -1,5 +1,7 @@
 """Answered requests that wait in memory for their labels."""
 
+import itertools
+import math
 import zlib
 from collections import deque
 from dataclasses import dataclass, field
@@ -56,92 +58,90 @@ class _Generation:
     by_token: dict[bytes, AnsweredRequest] = field(default_factory=dict)
     by_id: dict[str, list[AnsweredRequest]] = field(default_factory=dict)  # oldest first
 
+    def add_requests(self, requests: list[AnsweredRequest]) -> None:
+        for request in requests:
+            self.by_token[request.token] = request
+            if request.has_unique_id:
+                self.by_id.setdefault(request.id, []).append(request)
+            byte_count = len(request.id) + len(request.inputs) + 8 * len(request.answers)
+            self.byte_count += byte_count + _REQUEST_OVERHEAD_BYTES
 
-class _GenerationStore:
-    """Eviction drops the oldest generation."""
+
+class RecentAnswers:
+    """Eviction drops the oldest generation.
+
+    If labels come later than the memory lasts, those of a sample of the frames still match. A
+    unique id decides whether a request is in the sample, so all requests for its frame are alike.
+    """
 
     def __init__(self, bytes_max: int, timeout_s: float) -> None:
-        self._bytes_max = bytes_max
+        self._sample_bytes_max = int(_SAMPLE_BYTES_FRACTION * bytes_max)
+        self._bytes_max = bytes_max - self._sample_bytes_max
         self._timeout_s = timeout_s
-        self._generations: deque[_Generation] = deque()  # newest first
-        self.byte_count = 0
+        # Both have the newest first. The second holds what is left of evicted generations.
+        self._generations, self._samples = deque[_Generation](), deque[_Generation]()
+        self._newest = _Generation(-math.inf)
+        self._open_until_s = -math.inf  # for `_newest`, likewise the next
+        self._open_bytes = 0.0
+
+    @property
+    def byte_count(self) -> int:
+        return _count_bytes(self._generations) + _count_bytes(self._samples)
 
     def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
-        generations = self._generations
-        if (
-            not generations
-            or generations[0].byte_count * _GENERATION_COUNT >= self._bytes_max
-            or (now_s - generations[0].started_at_s) * _GENERATION_COUNT >= self._timeout_s
-        ):
+        if now_s >= self._open_until_s:
             self.evict_expired(now_s)
-            generations.appendleft(_Generation(now_s))
-        by_token, by_id, byte_count = generations[0].by_token, generations[0].by_id, 0
-        for request in requests:
-            by_token[request.token] = request
-            if request.has_unique_id:
-                by_id.setdefault(request.id, []).append(request)
-            byte_count += len(request.id) + len(request.inputs) + 8 * len(request.answers)
-        byte_count += _REQUEST_OVERHEAD_BYTES * len(requests)
-        generations[0].byte_count += byte_count
-        self.byte_count += byte_count
-        while self.byte_count > self._bytes_max:
-            self._evict_generation()
+            self._newest = _Generation(now_s)
+            self._generations.appendleft(self._newest)
+            self._open_until_s = now_s + self._timeout_s / _GENERATION_COUNT
+            self._open_bytes = 0.0
+        self._newest.add_requests(requests)
+        if self._newest.byte_count > self._open_bytes:
+            self._limit_bytes()
 
     def evict_expired(self, now_s: float) -> None:
         expired_before_s = now_s - self._timeout_s * (1 + 1 / _GENERATION_COUNT)
-        while self._generations and self._generations[-1].started_at_s < expired_before_s:
-            self._evict_generation()
+        for generations in (self._generations, self._samples):
+            while generations and generations[-1].started_at_s < expired_before_s:
+                generations.pop()
+        if not self._generations:
+            self._newest = _Generation(-math.inf)
 
     def find_by_token(self, token: bytes) -> list[AnsweredRequest]:
-        for generation in self._generations:
+        """Return the request with `token`, or an empty list."""
+        for generation in itertools.chain(self._generations, self._samples):
             if request := generation.by_token.get(token):
                 return [request]
         return []
 
     def find_by_id(self, request_id: str) -> list[AnsweredRequest]:
+        """Return the requests with `request_id` and `has_unique_id`, newest first."""
         return [
             request
-            for generation in self._generations
+            for generation in itertools.chain(self._generations, self._samples)
             for request in generation.by_id.get(request_id, [])[-ANSWER_COUNT_MAX_PER_ID:][::-1]
         ]
 
-    def _evict_generation(self) -> None:
-        self.byte_count -= self._generations.pop().byte_count
+    def _limit_bytes(self) -> None:
+        """Evict what exceeds the limits, and find how far the newest generation may grow."""
+        while (free_bytes := self._bytes_max - _count_bytes(self._generations)) < 0:
+            evicted = self._generations.pop()
+            sample = _Generation(evicted.started_at_s)
+            sample.add_requests(list(filter(_is_sampled, evicted.by_token.values())))
+            if sample.byte_count:
+                self._samples.appendleft(sample)
+            while _count_bytes(self._samples) > self._sample_bytes_max:
+                self._samples.pop()
+        generation_bytes = self._bytes_max / _GENERATION_COUNT
+        self._open_bytes = min(self._newest.byte_count + free_bytes, generation_bytes)
+        if self._newest.byte_count >= generation_bytes:
+            self._newest, self._open_until_s = _Generation(-math.inf), -math.inf
 
 
-class RecentAnswers:
-    """If labels come later than the memory lasts, those of a sample of the frames still match.
+def _count_bytes(generations: deque[_Generation]) -> int:
+    return sum([generation.byte_count for generation in generations])
 
-    A unique id decides which store has a request, so all requests for its frame are in the same.
-    """
 
-    def __init__(self, bytes_max: int, timeout_s: float) -> None:
-        sample_bytes = int(_SAMPLE_BYTES_FRACTION * bytes_max)
-        self._sample = _GenerationStore(sample_bytes, timeout_s)
-        self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s)
-
-    @property
-    def byte_count(self) -> int:
-        return self._sample.byte_count + self._others.byte_count
-
-    def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
-        others = []
-        for request in requests:
-            key = request.id.encode() if request.has_unique_id else request.token
-            if zlib.crc32(key) % _SAMPLE_INTERVAL:
-                others.append(request)
-            else:
-                self._sample.add_requests([request], now_s)
-        self._others.add_requests(others, now_s)
-
-    def evict_expired(self, now_s: float) -> None:
-        self._sample.evict_expired(now_s)
-        self._others.evict_expired(now_s)
-
-    def find_by_token(self, token: bytes) -> list[AnsweredRequest]:
-        """Return the request with `token`, or an empty list."""
-        return self._others.find_by_token(token) or self._sample.find_by_token(token)
-
-    def find_by_id(self, request_id: str) -> list[AnsweredRequest]:
-        """Return the requests with `request_id` and `has_unique_id`, newest first."""
-        return self._others.find_by_id(request_id) or self._sample.find_by_id(request_id)
+def _is_sampled(request: AnsweredRequest) -> bool:
+    key = request.id.encode() if request.has_unique_id else request.token
+    return not zlib.crc32(key) % _SAMPLE_INTERVAL

@@ -61,6 +61,7 @@ class Model(TaskHeads):
         super().__init__(spec.tasks)
         self.spec = spec
         self.input_dtype = np.dtype(factories.INPUT_DTYPES[spec.input_datatype])
+        self.row_dtype = np.dtype((self.input_dtype, spec.input_shape))
         self._backbone_owner = backbone_owner
         self.anchoring = anchoring
         # The models that share the backbone, by their tasks and anchoring.

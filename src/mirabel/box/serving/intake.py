@@ -1,0 +1,135 @@
+"""Read, match and admit the common requests of a wake-up, in one loop.
+
+A request is common if it is one read of a plain connection, and differs from an earlier request
+only in its id and its rows. Any other input goes to its `Connection`. A wake-up finds the CPU's
+caches cold, so its cost is the amount of code that it touches: journal/serving-common-path.md.
+"""
+
+import time
+from collections import deque
+
+from mirabel.box.serving.answers import Exchange
+from mirabel.box.serving.arrival import ANCILLARY_BYTES, TIMESPEC, exclude_fin
+from mirabel.box.serving.connection import MASK_AGE_MAX_S, READ_BYTES, READY_MASK, ConnectionPool
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.protocol import RequestTemplate
+from mirabel.box.serving.refusals import REFUSAL_REPLIES
+from mirabel.learning.model.model import Model
+
+_REQUEST_COUNT_MAX = 64  # between two checks of the event loop's time slice
+_SIZE_COUNT_MAX, _TEMPLATE_COUNT_MAX = 128, 32  # the second is for each size
+
+
+class TemplateTable:
+    """The templates of whole HTTP requests, by their size."""
+
+    def __init__(self) -> None:
+        self.model: Model | None = None  # for which they are valid
+        self.by_size: dict[int, list[RequestTemplate]] = {}
+        self._keys: set[tuple[bytes, bytes, bytes, int]] = set()
+
+    def add_template(self, model: Model, head: bytes, template: RequestTemplate) -> None:
+        """`template` is that of the body after `head`."""
+        key = (head, template.prefix, template.suffix, size := len(head) + template.body_bytes)
+        if size >= READ_BYTES or (model is self.model and key in self._keys):
+            return
+        is_full = len(self.by_size.get(size, ())) >= _TEMPLATE_COUNT_MAX
+        if is_full or len(self.by_size) >= _SIZE_COUNT_MAX or model is not self.model:
+            self.model, self.by_size, self._keys = model, {}, set()
+        self._keys.add(key)
+        self.by_size.setdefault(size, []).append(template.prepend_head(head))
+
+
+class Intake:
+    def __init__(self, pool: ConnectionPool, engine: InferenceEngine, table: TemplateTable) -> None:
+        self._pool = pool
+        self._engine = engine
+        self._table = table
+
+    def read_requests(self, events: deque[tuple[int, int]]) -> bool:
+        """Handle the first of `events`, up to one that is not common. Return whether any was."""
+        engine, clock, now_s = self._engine, self._pool.clock, time.monotonic()
+        loaded, is_paused = engine.loaded, engine.is_swap_blocked or now_s <= clock.steady_from_s
+        if loaded is None or loaded.model is not self._table.model or is_paused:
+            return False
+        connections, templates = self._pool.connections_by_descriptor, self._table.by_size
+        exchanges: list[Exchange] = []
+        while events and len(exchanges) < _REQUEST_COUNT_MAX:
+            descriptor, mask = events[0]
+            connection = connections.get(descriptor)
+            if connection is None or not connection.is_plain or connection.replies:
+                break
+            if mask > READY_MASK:
+                break
+            try:
+                data, ancillary, _, _ = connection.socket.recvmsg(READ_BYTES, ANCILLARY_BYTES)
+            except OSError:
+                break  # the connection's own read meets it again, or the end of its input
+            events.popleft()
+            match = None
+            for template in templates.get(len(data), ()):
+                if match := template.match_body(data):
+                    break
+            if match and ancillary:
+                seconds, nanoseconds = TIMESPEC.unpack(ancillary[0][2])
+                arrival_s = seconds + nanoseconds * 1e-9 - clock.timestamp_offset_s
+                if arrival_s > now_s:
+                    arrival_s = now_s
+                kind = template.kind
+                if arrival_s < kind.recorded_until_s or kind.record_camera(engine.cameras, now_s):
+                    layout, connection.read_at_s = kind.layout, now_s
+                    exchange = Exchange(
+                        layout.task_indices,
+                        layout.row_count,
+                        arrival_s,
+                        arrival_s + kind.timeout_s,
+                        match[1],
+                        False,
+                        None,
+                        None,
+                        layout.needs_probabilities,
+                        kind.camera,
+                        connection,
+                        connection.flushed_count,
+                        match[0],
+                        kind,
+                        kind.route,
+                    )
+                    connection.replies.append(exchange)
+                    exchanges.append(exchange)
+                    continue
+            self._admit_requests(exchanges)
+            connection.handle_input(data, ancillary, mask)
+            return True
+        return self._admit_requests(exchanges)
+
+    def _admit_requests(self, exchanges: list[Exchange]) -> bool:
+        """Return whether there were any."""
+        if not exchanges:
+            return False
+        engine, index, now_s = self._engine, 0, time.monotonic()
+        if now_s - self._pool.loop.polled_at_s > MASK_AGE_MAX_S:
+            self._exclude_fins(exchanges)
+        while (index := engine.submit_rows(exchanges, index, now_s)) < len(exchanges):
+            self._admit_request(exchanges[index], now_s)
+            index, now_s = index + 1, time.monotonic()
+        return True
+
+    def _admit_request(self, exchange: Exchange, now_s: float) -> None:
+        engine, kind, arrival_s = self._engine, exchange.kind, exchange.arrival_s
+        tasks, row_count = exchange.task_indices, exchange.row_count
+        if reason := engine.check_arrival(tasks, arrival_s, now_s):
+            engine.count_refusal(reason, tasks, row_count)
+        else:
+            reason = engine.submit(exchange, now_s, kind.layout.output_s, kind.priority)
+        if reason:
+            engine.record_sent_refusal(tasks, row_count, arrival_s, "refusal", time.monotonic())
+            if not exchange.connection.send_reply(exchange, REFUSAL_REPLIES[reason], False):
+                exchange.connection.flush()
+
+    def _exclude_fins(self, exchanges: list[Exchange]) -> None:
+        """The poll's masks lack a FIN that came after it."""
+        for exchange in exchanges:
+            client, now_s = exchange.connection.socket, time.monotonic()
+            exchange.arrival_s = exclude_fin(client, exchange.arrival_s, now_s)
+            exchange.deadline_s = exchange.arrival_s + exchange.kind.timeout_s
