@@ -28,12 +28,53 @@ We kept the pixel statistics, which need no model, and measured these choices. D
 | One limit for all windows | Views of real video lie up to 9 from a gate that holds them, since 16 frames of a clip are nearly one scene |
 | **A limit that rises from 4.4 to 11 as consecutive scenes become alike** | No view passed 0.7 of it |
 
-The price is on fixed views. Of 25, rain, fog and snow alarmed at most one. A tighter limit around a camera's own history might
-find them, but views of a hand-held clip strayed up to 16 from their own mean, and our 12 minutes of video cannot calibrate it.
-The history therefore only prevents alarms. It takes a frame 0.25 ms at 96 px, for at most 24 frames a camera and tick.
+Views of a hand-held clip strayed up to 16 from their own mean, so a camera's history only prevents alarms. It takes a frame 0.25 ms at 96 px, for at most 24 frames a camera and tick.
 
-On a host of 1,000 perceptron boxes, that tripled the agent's CPU time. A whole model's camera is now analysed only every 10 s while
-its brightness and contrast are steady, and labels with few errors are not placed. A tick of three cameras fell from 3.5 to 1.4 ms (one run each).
+## Drifts that were missed
+
+Of 48 synthetic drifts on four mosaic cameras, seven raised no alarm, and one more only on some cameras. We expected all of them to be near the gate.
+Moiré was 11.7 from it, and left 56% of the answers wrong: it differs from frame to frame, so its camera counted as alternating. Now a window is
+mixed only if over an eighth of its scenes are normal along the direction of its mean, and the radius grows with a variance above the gate's.
+
+The other six were near. These are median distances of 16 scenes, and the 99th percentile over 160 cameras, three quarters of them in a crowd:
+
+| Statistics added to the 35 | Crowds | Inversion | Mud | Tilt | Packet loss | Scratches | Droplets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 3.4 | 2.8 | 2.8 | 2.8 | 3.6 | 3.1 | 3.1 |
+| Skew of the curvatures | 3.6 | 5.4 | 3.0 | 3.2 | 3.7 | 3.3 | 3.4 |
+| Their peak at zero | 3.5 | 3.0 | 4.0 | 3.2 | 5.0 | 3.4 | 3.3 |
+| Energy of straight edges | 3.5 | 2.8 | 3.0 | 3.6 | 3.6 | 3.3 | 3.3 |
+| 26 of these kinds, with colour correlations | 4.0 | 6.7 | 5.9 | 5.4 | 5.8 | 4.3 | 4.1 |
+| The same, with the classes' directions discounted sevenfold | 3.7 | 6.4 | 5.3 | 5.0 | 5.5 | 3.9 | 3.8 |
+
+Discounting moved drifts as much as crowds, so it was not built. The colour correlations mostly helped crowds, which leaves 20, for frames of 64 px or more.
+They cost 0.1 ms a frame, and the reference grows from 5 to 12 kB. With 55 statistics, a gate of 150 rows put ordinary cameras at up to 4.9, so the covariance is
+now corrected for its sample's size. That still gave one false alarm in 120 hours. We blamed sampling, and an alarm within a tenth of the limit now needs a second view,
+which did not remove it. A parked scene had counted as drifted, with no alarm, and the lower limit that holds a drift then raised one as the bus drove off.
+
+## Fixed views
+
+A parked bus alarmed because vibration made one scene look like varied ones: with sensor noise, 20 of 20 did. Thumbnails tell them apart. Scaled to a length of one, those of a
+vibrating scene had under 12% of their variance outside three directions, and varied ones over 45%, also behind a constant overlay. One scene's distance from the gate says little, so a camera that
+usually moves starts no alarm while its view is fixed. A covered lens with stray light is `blank`, since a quadratic surface is now subtracted first.
+
+A camera that is always fixed is compared with its own earlier view of the same layout. In the gate's units, unchanged views of real video moved by up to 7.7, and rain, fog and blur by 6 to 12,
+so no limit there could work. The brightness's energies do better: fog and blur change them about threefold, and steady views by at most 1.5.
+One hand-held close-up changed by 2.8, but its layout had not lasted. Of 35 views, fog went from 0 found to 23, blur from 1 to 21, glare from 0 to 11, rain from 0 to 9 and snow from 0 to 8.
+Sunshine on an outdoor view may double its contrast too. Our 13 minutes of video cannot show how often.
+
+## The cost on a dense host
+
+On a host of 1,000 perceptron boxes, the statistics tripled the agent's CPU time. An agent wakes with cold caches, so an analysis took 1 to 3 ms however few its frames.
+
+| Change | Result |
+| --- | --- |
+| Analyse every 10 s while brightness and contrast are steady | A tick of three cameras fell from 3.5 to 1.4 ms. A box's first 40 s still cost 35 to 50 us a request |
+| Four levels of a batch, each with its own limit | Rain at full severity passed in 70 to 85% of the ticks. Rejected |
+| Six levels, whitened by the gate's single frames | Normal cameras stay within 2.6. Every drift that is over 5 by its signature is over 3.6 in nine ticks of ten. The agent took 14 us an answer, but 86 in the first 10 s |
+| No analysis before the gate's reference arrives, and no review of cameras that have no view | 8 us, and 14 in the first 10 s; the machine was also less busy. The cameras take 0.38 ms a tick with the timers, or 1.8 us a request |
+
+Those are single runs of 30 real boxes on shared cores. The price is that a whole model's drift which keeps the six levels waits for labels, a new variant or ten minutes, where it waited 10 s.
 
 ## Founding
 

@@ -13,6 +13,7 @@ from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import CLASS_MOMENTS, INT8_RANGES
 from mirabel.learning.model.base_weights import export_model, split_model
 from mirabel.learning.model.model_files import decode_tensors
+from mirabel.learning.training import alignment
 from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.scale_gradients import ScaleGradients, create_scaled_network
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -71,6 +72,14 @@ def create_unusable_frames(case):
 @pytest.mark.parametrize("case", ["crowd", "no_drift", "parked", "covered"])
 def test_alarm_without_a_drift_to_learn_gives_no_update(case):
     assert Fleet(1).train_box(0, create_unusable_frames(case)) is None
+
+
+@pytest.mark.parametrize(("gain", "expected"), [(0.0, 0.0), (0.03, 0.6), (0.08, 0.8), (0.3, 1.0)])
+def test_estimate_is_shortened_if_it_raises_the_confidence_only_a_little(gain, expected):
+    aligner, confidences = alignment.Aligner(anchor_version_1()[0]), np.full(32, 0.5)
+    aligner._answers = [alignment._Answers(None, confidences + item) for item in (0, gain)]
+    aligner._finish_batch(np.ones((2, 1)))
+    assert (aligner.estimate.changes if aligner.estimate else 0.0) == pytest.approx(expected)
 
 
 def test_frames_are_not_learned_without_an_input_drift():

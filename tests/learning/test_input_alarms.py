@@ -81,6 +81,16 @@ def test_bus_that_parks_with_vibration_before_an_unusual_scene_raises_no_alarm(r
     assert any(camera.list_alarms(lambda: camera.draw_scene() * [1.4, 1, 0.5]))
 
 
+def test_bus_that_drives_off_does_not_keep_the_distance_of_the_scene_where_it_parked(reference):
+    camera = Camera(reference)
+    camera.list_alarms(camera.draw_scene)
+    scene = camera.draw_scene() * [1.4, 1, 0.5]
+    camera.list_alarms(lambda: camera.shake_scene(scene, 1))
+    assert camera.state.is_drifted
+    # A tint of this strength would hold an alarm, and cannot raise one.
+    assert not any(camera.list_alarms(lambda: camera.draw_scene() + np.array([2.2, 0, -2.2])))
+
+
 def test_covered_lens_with_stray_light_is_blank(reference):
     camera = Camera(reference)
     camera.list_alarms(camera.draw_scene)

@@ -29,10 +29,13 @@ _DECIDING_BATCH_COUNT = 4
 _WINDOW_BATCH_COUNT = 12  # an estimate is the mean of this many, so it follows a slow change
 # The share of each layer's difference from its target that is corrected. It compounds over the
 # layers, so a model with fewer than this count gets the share that compounds to the same.
-_STRENGTH, _STRENGTH_LAYER_COUNT = 0.25, 15
+_STRENGTH, _STRENGTH_LAYER_COUNT = 0.4, 15
 _VARIANCE_MIN = scales.DEVIATION_RATIO_MAX**-2
 # An estimate counts once it raises the answers' confidence by this, plus one standard error.
-_CONFIDENCE_GAIN_MIN = 0.01
+_CONFIDENCE_GAIN_MIN = 0.005
+# Below this gain, much of an estimate may come from a crowd or a fixed view, so it is shortened in
+# proportion. Half of a step has about three quarters of its benefit and a quarter of its harm.
+_CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN = 0.1, 0.6
 
 
 class Estimate(NamedTuple):
@@ -155,7 +158,9 @@ class Aligner:
         gains, self.estimate = np.concatenate(self._confidence_gains), None
         if gains.mean() - gains.std() / math.sqrt(len(gains)) > _CONFIDENCE_GAIN_MIN:
             pass_count = _PASS_COUNT * len(self._changes)
-            self.estimate = Estimate(np.mean(self._changes, axis=0), len(gains), pass_count)
+            fraction = min(max(float(gains.mean()) / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
+            changes = fraction * np.mean(self._changes, axis=0)
+            self.estimate = Estimate(changes, len(gains), pass_count)
 
     def _decide_answers(self, weights: Weights, features: FloatArray) -> _Answers:
         model, labels, confidences = self._model, [], []

@@ -23,6 +23,7 @@ from mirabel.learning.variants.signatures import (
 
 # A drift lasts, and a variant that fits is used, down to this fraction of the alarm's distance.
 _HOLDING_FRACTION = 0.7
+_SINGLE_VIEW_FACTOR = 1.1  # below this multiple of it, an alarm needs a second view
 _STAYING_RADIUS_FACTOR = 1.3
 # Beyond its radius, a variant still answers a camera that is this much nearer to it than to normal.
 # If the drift has only deepened gradually, it need only be nearer.
@@ -42,6 +43,8 @@ class Camera:
     monitor: CameraMonitor
     view: View | None = None  # the latest; it outlasts a fault. A normal camera may have none
     waiting_frames: tuple[Array, Array] | None = None  # the last, with their times, until a space
+    is_parked: bool = False  # its view is fixed, and has neither an alarm nor a variant
+    first_far_view: View | None = None  # of those in a row that were beyond the alarm's distance
     is_due: bool = False  # for an analysis, however steady it is
     normal_view: View | None = None  # the last that was too near to normal for any variant
     was_mixed: bool = False  # until its next view is matched
@@ -144,7 +147,13 @@ class InputMatcher:
         drift = max(drift, change)
         if STABLE in positions and _is_in_range(view, positions.pop(STABLE)):
             drift = 0.0
-        self._track_drift(camera, view, drift > (_HOLDING_FRACTION if camera.is_drifted else 1))
+        if camera.is_parked and not view.is_fixed:  # its scene's distance was no evidence
+            camera.is_drifted, camera.first_far_view = False, None
+        camera.first_far_view = (camera.first_far_view or view) if drift > 1 else None
+        drift_min = _SINGLE_VIEW_FACTOR if camera.first_far_view is view else 1
+        drift_min = _HOLDING_FRACTION if camera.is_drifted else drift_min
+        self._track_drift(camera, view, drift > drift_min)
+        camera.is_due |= 1 < drift <= drift_min
         is_normal = current == STABLE and drift <= _HOLDING_FRACTION and not camera.overrides
         camera.normal_view = view if is_normal else None
         distances = {key: measure_distance(view.position, item) for key, item in positions.items()}
@@ -182,6 +191,7 @@ class InputMatcher:
         is_alarming = self.has_gate_reference and view.has_motion
         is_alarming &= is_comparable or (camera.is_unmatched and camera.history is not None)
         camera.is_unmatched = camera.is_drifted and not is_matched and is_alarming
+        camera.is_parked = view.is_fixed and not camera.is_unmatched and match == STABLE
         return match
 
     def are_ordinary(self, frames: Array) -> bool:
