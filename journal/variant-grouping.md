@@ -27,7 +27,7 @@ Now a box leaves only a group that agrees clearly, with a median cosine over 0.1
 
 One or two boxes cannot step a public variant, so they continue it in private. Each trigger that we tried also split healthy variants for good: counting rounds did so in a rolling
 restart (2 of 2 runs), and counting a box's rejections did after an absence of three rounds. A box that is away equals one that has left, so no trigger is right.
-The fork is now reversible. It records its `origin`, and as soon as three boxes train either model, their updates count in the public one. The private steps are then lost, since they would be revealed.
+The fork is now reversible. It records its `origin`, and as soon as three boxes train either model, their updates count in the public one.
 A rejected update's labels count later, so the fork also waits one round longer.
 
 That replaced a special order of eviction. With four numbers, boxes that returned to a night one by one had evicted every unused variant, and forbidding that left the second box with `no_free_variant`.
@@ -38,7 +38,15 @@ In a model's simulation, sixteen numbers gained 0.3 and 0.0 points over four.
 
 ## Merging
 
-A merged variant cannot start from a private one, or from the mean of two: a pair could subtract its own weights, and get the other's steps. We tried to found it from the stable model with the private variants'
-updates, on two pairs and five drifts. The first box's error rose from 21-29% to 68-77% for a round, and after eight rounds it was at most 2 points lower than with no merge.
+| Option | Result |
+| --- | --- |
+| Found it from the stable model, with the private variants' updates | On two pairs and five drifts, the first box's error rose from 21-29% to 68-77% for a round. After eight rounds it was at most 2 points lower than with no merge |
+| Withdraw them, so that their boxes found it again | Built first. When one of three real boxes missed the first round, the other two went from 31% back to 67% wrong. A simulated `budget_280` lost two rounds in that way |
+| The mean of the private models | A pair could subtract its own model, and get the third box's steps |
+| **The mean of the models that the boxes have just trained** | Chosen. The round's updates are never committed apart, so a box that subtracts all that it knows is left with two other boxes' updates, as in any step of three |
 
-So private variants are withdrawn only if their inputs show the drift, since the public variant then also serves every bus that has no label. For a drift that only labels show, the merge costs more than it gains.
+We had believed the third row to rule out every mean. A model of scales has two parts, and a part that no update changes would not be hidden, so the merge omits it, and waits if only one or two boxes change it.
+Each private model counts in its shard's [effect](bounded-influence.md), since one box made it unchecked. A continuation rejoins in the same way.
+
+A private variant keeps its first sketch, because later ones hardly agree. Two founders of one drift had cosines of about 0.5 with the perceptron, but 0.11 to 0.17 with the small test model, and two drifts had up to 0.11.
+The limit of 0.25 therefore misses some merges.

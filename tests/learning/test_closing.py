@@ -574,6 +574,17 @@ def test_faulty_box_is_not_among_the_founders_of_a_variant():
     assert counted["faulty0"].variant != counted["rain0"].variant
 
 
+@pytest.mark.parametrize(("second_name", "variant_count"), [("rain", 1), ("snow", 2)])
+def test_four_boxes_with_one_drift_on_two_private_variants_share_a_step(second_name, variant_count):
+    second = dict([*create_updates(second_name, 4, score=20).items()][2:])
+    base = create_base()
+    base = advance_version(base, close_round(CLOSER, base, create_updates("rain", 2, score=20)))
+    base = advance_version(base, close_round(CLOSER, base, second))
+    payloads = create_updates("rain", 2, 1) | replace_records(second, variant=2, drift_scores=())
+    counted = close_round(CLOSER, base, payloads).counted
+    assert len({item.variant for item in counted.values()}) == variant_count
+
+
 def test_six_boxes_with_one_drift_and_different_class_mixes_form_one_group():
     class_vectors = draw_vectors(1, 5, 0, SKETCH_BYTES)
     for seed in range(50):

@@ -153,3 +153,15 @@ def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant(
     assert sum(error > errors[1] + 0.05 for error in errors[2:]) <= 3
     assert errors[-1] < errors[1] + 0.05
     assert {fleet.get_variant(index) for index in range(1, box_count)} == {1}
+
+
+def test_boxes_that_meet_a_drift_one_by_one_merge_and_keep_what_they_learned(monkeypatch):
+    # These boxes send no frames, and the small model's first updates have cosines of about 0.15.
+    monkeypatch.setattr("mirabel.learning.variants.grouping._FOUNDER_COSINE_MIN", 0.08)
+    fleet, errors = Fleet(6, label_noise=0.05), []
+    for distributions in ([1, 1, 0], [1, 1, 0], *[[1, 1, 1]] * 3):
+        fleet.run_round([*distributions, 0, 0, 0])
+        errors.append(fleet.measure_error(0, 1))
+    assert max(errors[1:]) < 0.15
+    (variant,) = {fleet.get_variant(index) for index in range(3)}
+    assert variant in create_pointer(fleet.base.table, fleet.base.version, "other").models

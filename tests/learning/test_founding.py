@@ -1,12 +1,12 @@
 """The close groups founders by their signatures."""
 
-import msgspec
 import pytest
 
-from mirabel.learning.exchange.updates import replace_record
+from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary, replace_record
 from mirabel.learning.exchange.variants import GateReference, VariantTable
+from mirabel.learning.variants.lifecycle import RoundUpdates, route_updates
 from tests.learning.test_closing import CLOSER, create_base, create_updates
-from tests.support.learning import advance_version, close_round, create_pointer
+from tests.support.learning import close_round, create_pointer
 from tests.support.selection import DAY, FOG, NIGHT, REFERENCE, create_signature
 
 
@@ -78,12 +78,33 @@ def test_three_boxes_that_met_a_drift_one_by_one_found_a_shared_variant():
     base, payloads = create_signed_base(*privates), {}
     for name, variant, score in (("a", 1, 0), ("b", 2, 0), ("c", 0, 20)):
         payloads |= create_signed_updates(name, 1, NIGHT, variant, score)
-    next_base = advance_version(base, close_round(CLOSER, base, payloads))
-    assert not any(create_pointer(next_base.table, 10, box_id).variants for box_id in payloads)
-    table = msgspec.structs.replace(next_base.table, gate_reference=base.table.gate_reference)
-    payloads = {k: x for name in "abc" for k, x in create_signed_updates(name, 1, NIGHT).items()}
-    result = close_round(CLOSER, next_base._replace(table=table), payloads)
+    result = close_round(CLOSER, base, payloads)
     assert list_groups(result) == [["a", "b", "c"]]
+    (offer,) = create_pointer(result.table, 10, "other").variants
+    assert offer.signature
+    assert {create_pointer(result.table, 10, key).assigned_variant for key in payloads} == {3}
+
+
+@pytest.mark.parametrize(
+    ("norms", "is_merged"),
+    [
+        ([(1, 1)] * 3, True),
+        ([(0, 1)] * 3, True),
+        ([(1, 1), (0, 1), (0, 1)], False),
+        ([(1, 0)] * 3, False),
+    ],
+)
+def test_scales_merge_only_if_three_updates_cover_each_part(norms, is_merged):
+    signature = create_signature(NIGHT)
+    base = create_base(*({"private_box_ids": frozenset(x), "signature": signature} for x in "abc"))
+    reference = GateReference("", (), (), input_reference=REFERENCE, trains_scales=True)
+    summaries = {
+        box_id: UpdateSummary(TrainingRecord((9,), (3,), (1.0,), 5, 9, number), norm, b"", other)
+        for number, (box_id, (norm, other)) in enumerate(zip("abc", norms, strict=True), 1)
+    }
+    table = VariantTable(base.table.variants, reference)
+    routes, rejected = route_updates(table, 10, RoundUpdates(summaries, {*summaries}), True)
+    assert (len(routes), rejected) == (1 if is_merged else 3, {})
 
 
 def test_fifth_variant_evicts_none_and_is_hidden_from_boxes_of_0_4_0():

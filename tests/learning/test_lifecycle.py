@@ -75,10 +75,9 @@ class Lifecycle(RuleBasedStateMachine):
 
         routed = [box_id for route in routes.values() for box_id in route.box_ids]
         assert Counter([*routed, *rejected]) == Counter(summaries.keys())
-        origins = {item.variant: item.origin for item in self.table.variants}
         for route in routes.values():
-            for number in {summaries[key].record.variant for key in route.box_ids}:
-                assert route.parent in (number, origins.get(number))
+            if {summaries[key].record.variant for key in route.box_ids} != {route.parent}:
+                assert len(set(route.box_ids) - zero_ids) >= 3  # they hide the private steps
         canaries = {item.variant for item in self.table.variants if item.canary_tag}
         assert canaries.isdisjoint({*routes, *(route.parent for route in routes.values())})
         used = {summary.record.variant for summary in summaries.values()}

@@ -2,11 +2,14 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from mirabel.learning.aggregation.aggregation import sum_updates
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.aggregation.merging import sum_offsets
 from mirabel.learning.exchange.updates import inspect_update, replace_record
+from mirabel.learning.model.scales import RUNNING_MEAN, STATISTIC_LIMITS
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
@@ -53,3 +56,12 @@ def test_an_alarm_drops_the_frames_that_the_clean_cameras_had_stored():
     learner.add_examples(examples.select_rows(examples.task_indices > 0), 1.0)
     learner.set_focus(TrainingFocus((20, 0, 0), (0.0, -math.inf, -math.inf), (1, 2)))
     assert learner.plan_step(2.0) is None
+
+
+def test_merged_scales_omit_a_part_that_no_update_changes():
+    model, weights = anchor_version_1()
+    private = model.replace_parameters(weights, model.flatten_parameters(weights) + 1)
+    aligned = np.zeros(model.parameter_count, np.float32)
+    aligned[model.parameter_slices[RUNNING_MEAN]] = 1
+    offset = model.view_parameters(sum_offsets(model, weights, [(private, 0.5)], [aligned]))
+    assert {name for name, values in offset.items() if values.any()} == {*STATISTIC_LIMITS}

@@ -4,6 +4,7 @@
 of `RoundPlan.list_sums`, and `RoundCloser.finish_round` turns the totals into the next version.
 """
 
+import functools
 import logging
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ from mirabel.learning.aggregation.influence import (
     compute_shard_factors,
     hash_to_shard,
 )
+from mirabel.learning.aggregation.merging import sum_offsets
 from mirabel.learning.aggregation.weighting import (
     NOTED_FACTOR_MAX,
     compute_model_norm,
@@ -78,6 +80,7 @@ class TargetPlan(Message, frozen=True):
     entry: Variant | None = None  # as in `Route`
     shards: tuple[tuple[str, ...], ...] = ()  # of the boxes of a shared variant
     squared_norm_max: float | None = None  # as in `Weighting`
+    sources: dict[str, int] = {}  # noqa: RUF012 (by box: its private variant, if not `parent`)
 
 
 class RoundPlan(Message, frozen=True):
@@ -179,8 +182,8 @@ class RoundCloser:
         plan = replace(plan, counted=dict(plan.counted))
         for variant, target in plan.targets.items():
             try:
-                total = self._add_shards(base, plan, variant, totals)
-                model, verdict = self._find_step(base, plan, target, total, reference)
+                total, offset = self._add_shards(base, plan, variant, totals)
+                model, verdict = self._find_step(base, plan, target, total, offset, reference)
             except Exception as error:
                 logger.exception("step_failed", extra={"variant": variant})
                 model, verdict = None, Verdict(f"step_failed: {type(error).__name__}")
@@ -245,6 +248,11 @@ class RoundCloser:
             route.entry,
             shards,
             weighting.squared_norm_max,
+            sources={
+                key: item.record.variant
+                for key, item in summaries.items()
+                if item.record.variant != route.parent
+            },
         )
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
@@ -254,24 +262,28 @@ class RoundCloser:
 
     def _add_shards(
         self, base: BaseVersion, plan: RoundPlan, variant: int, totals: Mapping[int, FloatArray]
-    ) -> FloatArray:
-        """Return the variant's total. `plan.counted` gets the weights that it has."""
+    ) -> tuple[FloatArray, FloatArray | float]:
+        """Return the variant's total and `sum_offsets`. `plan.counted` gets their weights."""
         target, counted = plan.targets[variant], plan.counted
         if not target.shards:
-            return totals[variant]
+            return totals[variant], 0.0
         sums = [totals[_get_sum_key(variant, index)] for index in range(len(target.shards))]
         weights = np.array([sum(counted[key].weight for key in ids) for ids in target.shards])
+        parent, offsets = base.weights[target.parent], []
+        for box_ids in target.shards if target.sources else ():
+            sources = [(target.sources.get(key), counted[key].weight) for key in box_ids]
+            models = [(base.weights[number], weight) for number, weight in sources if number]
+            offsets.append(sum_offsets(self._model, parent, models, sums))
+        steps = [*map(np.add, sums, offsets)] if offsets else sums
         inputs = self.gate.draw_probes(base.version)
-        factors = compute_shard_factors(
-            self._model, base.weights[target.parent], inputs, sums, weights
-        )
+        factors = compute_shard_factors(self._model, parent, inputs, steps, weights)
         scales = (factors / (factors @ weights)).tolist()
         for box_ids, factor, scale in zip(target.shards, factors, scales, strict=True):
             for key in box_ids:
                 note = "influence_capped" if factor < NOTED_FACTOR_MAX else counted[key].note
                 counted[key] = replace(counted[key], weight=counted[key].weight * scale, note=note)
-        total: FloatArray = np.array(scales, np.float32) @ np.array(sums)
-        return total
+        total = functools.reduce(np.add, map(np.multiply, sums, scales))
+        return total, sum(map(np.multiply, offsets, scales), 0.0)
 
     def _find_step(
         self,
@@ -279,6 +291,7 @@ class RoundCloser:
         plan: RoundPlan,
         target: TargetPlan,
         total: FloatArray,
+        offset: FloatArray | float,
         reference: GateReference,
     ) -> tuple[NewModel | None, Verdict]:
         """Return the longest step along `total` that the gate accepts, and the last verdict.
@@ -297,6 +310,7 @@ class RoundCloser:
             tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
         stable, parent = base.weights[STABLE], base.weights[target.parent]
         for step in propose_steps(model, policy, total, target.effective_count):
+            step = step + offset
             # Scales fit one camera's statistics, and no head can repair that for another camera.
             if target.entry and not model.trains_scales:
                 moved = model.replace_parameters(parent, model.flatten_parameters(parent) + step)

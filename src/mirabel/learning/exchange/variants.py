@@ -75,6 +75,7 @@ class Variant(Message, frozen=True, kw_only=True):
     private_box_ids: frozenset[str] | None = None  # the only boxes that may download it, if set
     assigned_box_ids: frozenset[str] = frozenset()  # they founded or joined it in this version
     canary_tag: str | None = None  # KEY=VALUE; a canary is never trained, evicted or offered
+    sketch: bytes = b""  # of a private one's first update; no box gets it
     origin: int | None = None  # the public variant that this private one continues
     signature: bytes = b""  # of its drift: the mean over its founders, as private as its steps
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from mirabel.learning.exchange.sketches import decode_sketches
 from mirabel.learning.model.backbone import Array, FloatArray
-from mirabel.learning.variants.signatures import group_signatures
+from mirabel.learning.variants.signatures import group_signatures, is_same_drift
 
 # Two groups differ if the mean cosine between them is under a share of the mean within them. The
 # share is this plus twice their difference: alike drifts have a high cosine, but differ clearly.
@@ -28,6 +28,7 @@ _SPREAD_RATIO_MIN, _SPREAD_ROW_COUNT = 1.5, 64
 _SKETCH_SPREAD, _PAIR_COUNT_FACTOR = 0.03, 90
 # A box leaves a group whose median cosine is over the first, if it has under the second of that.
 _CLEAR_COSINE_MIN, _OUTLIER_RATIO_MAX = 0.15, 0.15
+_FOUNDER_COSINE_MIN = 0.25  # two drifts have about 0.1, and a wrong merge harms both
 _GROUP_SIZE_MIN = 2
 _DEPTH_MAX = 4
 _POWER_ITERATION_COUNT = 12
@@ -67,6 +68,14 @@ def find_drifts(signatures: Mapping[str, Signature]) -> list[Drift]:
         drifts.append(Drift(box_ids[rows[~is_outlier]].tolist(), is_agreeing[~is_outlier]))
         drifts += [Drift([box_id], np.zeros(1, bool)) for box_id in box_ids[rows[is_outlier]]]
     return sorted(drifts, key=lambda drift: -len(drift.box_ids))
+
+
+def is_one_drift(first: Signature, second: Signature) -> bool:
+    """Compare the signatures with which two variants were founded."""
+    if first.position is not None and second.position is not None:
+        return is_same_drift(first.position, second.position)
+    rows = decode_sketches([item.sketch for item in (first, second)])
+    return first.position is second.position and bool(rows[0] @ rows[1] >= _FOUNDER_COSINE_MIN)
 
 
 def cluster_sketches(sketches: FloatArray, indices: Array, depth: int = _DEPTH_MAX) -> list[Array]:

@@ -22,7 +22,7 @@ from mirabel.learning.exchange.variants import (
     VariantTable,
 )
 from mirabel.learning.model.backbone import Array
-from mirabel.learning.variants.grouping import Signature, find_drifts
+from mirabel.learning.variants.grouping import Signature, find_drifts, is_one_drift
 from mirabel.learning.variants.signatures import (
     SignatureSpace,
     decode_signature,
@@ -49,7 +49,7 @@ class RoundUpdates(NamedTuple):
 
 
 class Route(NamedTuple):
-    """The updates whose sum moves the base version's model `parent`."""
+    """The updates that move the base version's model `parent`. Some may have trained another."""
 
     parent: int
     box_ids: list[str]
@@ -111,7 +111,7 @@ class _Router:
         self._positions = {key: position for key, position in pairs if position is not None}
         self._groups = {number: _Group(number, []) for number in range(VARIANT_COUNT_MAX + 1)}
         self._rejected: dict[str, str] = {}
-        self._withdrawn_numbers = set[int]()
+        self._trains_scales = bool(table.gate_reference and table.gate_reference.trains_scales)
         for box_id, record in self._records.items():
             variant = self._variants.get(record.variant)
             if record.variant == STABLE or (variant and variant.is_visible(box_id)):
@@ -129,9 +129,8 @@ class _Router:
                 forks.append(fork)
         for fork in forks:
             self._remove_boxes(fork.parent, fork.box_ids)
-        for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
+        for fork in sorted(self._merge_private_variants(forks), key=lambda x: -len(x.box_ids)):
             self._assign_number(fork)
-        self._merge_private_variants()
 
     def create_routing(self) -> Routing:
         routes = {}
@@ -201,23 +200,43 @@ class _Router:
             return _Group(number, box_ids, True, number)
         return None
 
-    def _merge_private_variants(self) -> None:
-        """Withdraw those whose inputs three boxes share, so that they found one for every box.
+    def _merge_private_variants(self, forks: list[_Group]) -> list[_Group]:
+        """Return `forks`, with one public variant for each drift that three boxes learn apart."""
+        private = {key: x for key, x in self._variants.items() if x.private_box_ids is not None}
+        sources = [
+            (self._groups[key], Signature(self._positions.get(key), item.sketch))
+            for key, item in private.items()
+            if item.origin is None and self._list_contributors(key)
+        ]
+        sources += [(fork, self._sign_fork(fork)) for fork in forks if fork.parent == STABLE]
+        # The boxes of a drift that has a public variant have left that one, or will try it.
+        sources = [x for x in sources if private.keys() >= {*self._list_matches(x[1].position)}]
+        while sources:
+            (first, signature), *others = sources
+            matches = [first, *(group for group, x in others if is_one_drift(signature, x))]
+            sources = [item for item in others if item[0] not in matches]
+            # This round's groups were told apart, so at most one of them takes part.
+            groups = [x for x in matches if not x.is_new] + [x for x in matches if x.is_new][:1]
+            contributor_ids = self._updates.contributor_ids
+            box_ids = [key for group in groups for key in group.box_ids if key in contributor_ids]
+            if len(groups) > 1 and self._hides_parts(box_ids):
+                for group in groups:
+                    group.box_ids[:] = [key for key in group.box_ids if key not in contributor_ids]
+                forks = [*forks, _Group(STABLE, box_ids, True)]
+        return [fork for fork in forks if fork.box_ids]
 
-        The models cannot be averaged, since a box could subtract the one that it knows.
-        """
-        entries = [self._create_entry(key) for key, x in self._groups.items() if key and x.box_ids]
-        public = [x for x in (*self._variants.values(), *entries) if x.private_box_ids is None]
-        known = [x for item in public if (x := self._locate(item.signature)) is not None]
-        numbers, signatures = {}, {}
-        for entry in entries:
-            position = self._locate(entry.signature)
-            if position is not None and not any(is_same_drift(position, x) for x in known):
-                for box_id in self._list_contributors(entry.variant):
-                    numbers[box_id], signatures[box_id] = entry.variant, Signature(position, b"")
-        for box_ids, _ in find_drifts(signatures):
-            if not _is_few(box_ids):
-                self._withdrawn_numbers.update(numbers[key] for key in box_ids)
+    def _sign_fork(self, fork: _Group) -> Signature:
+        signature = _average_signatures([self._records[key] for key in fork.box_ids], False)
+        return Signature(self._locate(signature), self._updates.summaries[fork.box_ids[0]].sketch)
+
+    def _hides_parts(self, box_ids: Collection[str]) -> bool:
+        """Return whether three of these updates cover each part that a merge would keep."""
+        summaries = [self._updates.summaries[key] for key in box_ids]
+        counts = np.count_nonzero([(x.statistics_norm, x.norm) for x in summaries], axis=0)
+        is_hidden = counts >= PUBLIC_CONTRIBUTOR_COUNT_MIN
+        return bool(
+            is_hidden[0 if self._trains_scales else 1] and (is_hidden | (counts == 0)).all()
+        )
 
     def _assign_number(self, fork: _Group) -> None:
         """Give `fork` the number in least use, if it has more boxes."""
@@ -247,7 +266,7 @@ class _Router:
             self._rejected |= dict.fromkeys(fork.box_ids, "no_free_variant")
 
     def _create_entry(self, number: int) -> Variant:
-        """A private variant never becomes public, since its earlier steps would be revealed."""
+        """A private variant never becomes public by itself, since that would reveal its steps."""
         group, version = self._groups[number], self._version
         box_ids = frozenset(self._list_contributors(number))
         records = [self._records[key] for key in group.box_ids]
@@ -257,6 +276,7 @@ class _Router:
                 created_version=version,
                 trained_version=version,
                 private_box_ids=box_ids if _is_few(box_ids) else None,
+                sketch=self._sign_fork(group).sketch if _is_few(box_ids) else b"",
                 origin=group.origin,
             )
         else:
@@ -275,8 +295,6 @@ class _Router:
             assigned_box_ids=frozenset(moved_ids[:ASSIGNED_BOX_COUNT_MAX]),
             signature=entry.signature or _average_signatures(own, is_shared),
         )
-        if number in self._withdrawn_numbers:
-            entry = replace(entry, private_box_ids=frozenset(), assigned_box_ids=frozenset())
         parent_tasks = () if group.parent == STABLE else self._variants[group.parent].task_indices
         return _add_drifted_tasks(entry, records, parent_tasks)
 
