@@ -665,3 +665,10 @@ def test_round_with_only_zero_updates_is_skipped():
 def test_two_boxes_with_a_second_drift_count_beside_four_variants_in_use():
     payloads = create_members((3, 3, 3, 3)) | create_updates("snow", 2, 1, score=20)
     assert close_round(CLOSER, create_base({}, {}, {}, {}), payloads).rejected == {}
+
+
+def test_zero_update_changes_no_private_variant_that_an_absent_box_still_gets():
+    base = create_base({"private_box_ids": frozenset({"pair0", "pair1"}), "task_indices": (1,)})
+    base.weights[1] = WEIGHTS | {"heads.weight": -WEIGHTS["heads.weight"]}
+    result = close_round(CLOSER, base, create_updates("pair", 1, 1, scale=0))
+    assert result.models[1].model_bytes == MODEL.serialize_version(base.weights[1])

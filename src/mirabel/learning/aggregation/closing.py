@@ -312,9 +312,11 @@ class RoundCloser:
         for step in propose_steps(model, policy, total, target.effective_count):
             step = step + offset
             # Scales fit one camera's statistics, and no head can repair that for another camera.
-            if target.entry and not model.trains_scales:
+            # A private variant with no step keeps its boxes, so it must not change.
+            entry = target.entry
+            if entry and not model.trains_scales and (step.any() or not entry.private_box_ids):
                 moved = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
-                tasks = target.entry.task_indices
+                tasks = entry.task_indices
                 step = step + compute_head_corrections(model, self.gate, stable, moved, tasks)
             candidate, delta_bytes = apply_step(model, policy, parent, step)
             verdict = self.gate.check_finite(candidate)

@@ -30,6 +30,7 @@ from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SCORE_MAX, 
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
+_EARLY_Z_SCORE_MIN = 2.0  # of a trial that is repeated as labels arrive
 _TRIAL_SCORE_MIN = 9.0  # above an alarm's, since any model may win on the rows of a false one
 _TRIAL_TIMEOUT_S = 6.0
 _TRIAL_INTERVAL_S = 30.0
@@ -43,7 +44,7 @@ _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
 # For each trial of a task that moved with no evidence of its own, or whose inputs give none.
 _TASK_TRIAL_LABEL_COUNT = 16
 # Where labels are that scarce, the stable model is also tried on those so far, from this many on.
-_EARLY_TRIAL_LABEL_COUNT = 3
+_EARLY_TRIAL_LABEL_COUNT = 4
 
 Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn", "late_labels"]
 SWITCH_REASONS: tuple[Reason, ...] = get_args(Reason)
@@ -289,7 +290,9 @@ class VariantSelector:
             or item.z_score >= _Z_SCORE_MIN
         ]
         if trial == self._early_trial:
-            if any(x.z_score >= _Z_SCORE_MIN and x.error_rate <= error_rate_max for x in scores):
+            if any(
+                x.z_score >= _EARLY_Z_SCORE_MIN and x.error_rate <= error_rate_max for x in scores
+            ):
                 self._request_variant(STABLE, trial, "labels", now_s)
             return
         if trial == self._task_trial:
