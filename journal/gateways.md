@@ -1,0 +1,77 @@
+# Gateways with push
+
+**Problem.** In 0.4.0 one process on each replica handled every report, download and poll, and walked a table of all boxes several times a second.
+Its [workers](worker-processes.md) only terminated TLS. 6,000 boxes left no slack, 12,000 committed after 72 s, and more replicas added nothing.
+A box heard of a commit by polling, 1 to 5 s after the round's end. The target is 50,000 boxes.
+
+## What a prototype showed
+
+It had Python gateways with TLS, frames in place of HTTP, and no gate, fsync or loss. These are a model's measurements, one run each.
+
+| CPU ms for one | 0.4.0, on all three replicas | Prototype |
+| --- | --- | --- |
+| Report | 0.75 | 0.04 to 0.10 |
+| Delta of 90 kB | 0.93 | 0.08 to 0.12 |
+| Handshake, with the P-384 that this host's OpenSSL prefers | 4.4 | 3.0 |
+
+100,000 connections took 1.1 cores and 5.5 GB. When a machine died with its gateways, 99% of 50,000 boxes had the version after **48 s**, and after 3.7 s
+if each held a standby connection. So the standby is part of the design.
+
+## Where the per-box state lives
+
+The plan was that gateways keep each box's status and send only sums. That cannot be exact. Counters are cumulative, so an increment needs the box's previous
+report, and a gateway stores nothing. Boxes also move all the time: one of 0.4.0 with two pooled connections alternates between two processes of one port.
+
+| Option | Verdict |
+| --- | --- |
+| Sums only; a gateway's first report of a box is its baseline | Not built. A move loses an interval, and a box that alternates is counted twice |
+| The box sends its last acknowledged counters | Not built. It cannot know whether a report with a lost reply was counted, and 0.4.0 sends none |
+| Gateways hand a box over, with checkpoints for a crash | Not built. The replicas would have to agree on when a paused gateway is dead. Every query would also wait for the slowest gateway |
+| **Gateways send each box's difference as a row, which names its baseline by a checksum** | Chosen. A replica adds a batch with array operations, and recomputes a row whose baseline is not its own |
+
+The chosen option needs no ownership, no reliable delivery and no query to a gateway. Its price is that replicas still have a table of all boxes, and about 100 bytes
+for each report cross each link between them. `tests/gateway/test_counts.py` drops, delays and repeats batches, restarts gateways and moves boxes, and expects exact totals.
+
+One replica's thread at 50,000 boxes, in batches of 100, on a busy EPYC guest, one run each:
+
+| | Before | Now |
+| --- | --- | --- |
+| A report, µs | 92 to 96 | 7 to 9; 54 after a move. Its gateway spends 55 to 59 on the row |
+| The controller's step, four times a second, ms | 8 | 0.2, and 3.6 every 2 s |
+| The sample, every 2 s, ms | 117 | 10 |
+| Warnings, four times a second, ms | 60 | 2.9 |
+| The dashboard's data, ms | 626 | 17 |
+| Absences at a close, ms | 196 | 10 |
+| Saving the last reports, every 30 s, ms | 99 | 42 |
+
+That is about 0.8 of a core before, and 0.06 now.
+
+## The connection
+
+| Option | Verdict |
+| --- | --- |
+| A long poll, or server-sent events | Not built. On HTTP/1.1 either occupies a connection, so reports need a second one, and each still carries its headers |
+| **A WebSocket, with aiohttp at both ends** | Chosen. It takes over the connection of the box's first report |
+| Deltas pushed unasked | Not built. Only the box knows its byte budget, and which variants it needs. Asking costs one round trip |
+
+One request is in progress at a time, so frames need no ids. A report that would wait behind a slow download uses HTTP, since a late directive gives a late deadline.
+
+## Credentials
+
+A gateway with the fleet's secret would be a replica to a thief. So it shows each new credential to a replica, in batches, and then compares generations
+with its view. A view is a lease of 2 s, and never outlasts the replica's own 5 s, so `revoke` keeps its promise. Updates are validated by the replica: a gateway would need the
+model, with PyTorch in every process, and its word could not be trusted. Downloads and uploads use the box's credential.
+
+A gateway's generation is stored among the boxes', so that `revoke`, its intents and `restore` cover it with no code of their own.
+
+## What was kept
+
+A replica's own gateways still write uploads straight into its spool, and send the copies, on calls over the workers' socket pair. Streaming them, as a
+gateway on another machine does, puts every byte of a flood on the replica's event loop.
+
+## Wrong guesses
+
+- **A timeout ended the stream**, so that a late answer could not pass for the next. On a host with ten times more runnable threads than cores, 50,000 boxes then failed
+  67,000 reports in their start, each of which cost a handshake. A box now keeps the stream for 8 s if the kernel shows that the request arrived, and drops the late answer.
+- **The standby was opened at the next report.** After a failover that is the moment of the delivery. It now waits one to four report intervals.
+- **Manifests name 300 absent boxes for each reason**, and `explain` told the others that they had never reported.
