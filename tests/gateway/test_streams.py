@@ -23,7 +23,7 @@ def forbid_http(monkeypatch, box):
 async def test_version_is_pushed_and_its_delta_needs_no_other_connection(
     tmp_path, monkeypatch, worker_count
 ):
-    monkeypatch.setattr(streams, "CHUNK_BYTES", 100)
+    monkeypatch.setattr(streams, "CHUNK_BYTES", 100 + 50 * worker_count)  # both forms of length
     async with (
         run_embedded_replica(tmp_path, tls=True, worker_count=worker_count) as replica,
         run_streaming_box(replica, "box-a") as box,

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from mirabel.scheduling.demand import DemandReport
-from mirabel.scheduling.report_timing import ReportPlanner, get_tick_interval_s
+from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, get_tick_interval_s
 
 
 def list_report_times(get_rate_per_s, duration_s, clump_size=1):
@@ -41,3 +41,13 @@ def test_a_new_alarm_is_reported_at_every_tick_for_one_interval():
         if is_due[-1]:
             planner.record_report(demand)
     assert is_due[2:] == [False, *[True] * 4, False, False, False, True]
+
+
+def test_box_that_expects_a_push_polls_only_after_a_notice_or_a_failure():
+    polls = PollPlanner(120.0, lambda: 0.5)
+    polls.record_reply(10.0, 0.0, is_urgent=False)
+    assert not polls.take_poll(expects_push=True)
+    polls.record_notice(20.0, is_from_standby=True)
+    assert (polls.poll_time_s, polls.take_poll(expects_push=True)) == (22.5, True)
+    polls.record_failure(30.0)
+    assert polls.take_poll(expects_push=True)

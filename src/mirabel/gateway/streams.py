@@ -1,6 +1,5 @@
 """The gateway's end of `mirabel.wire.stream`: it answers requests, and pushes directives."""
 
-import asyncio
 import contextlib
 import math
 import time
@@ -9,20 +8,26 @@ from dataclasses import dataclass
 import msgspec
 from aiohttp import WSMsgType, hdrs, web
 
+from mirabel.common.files import Bytes
 from mirabel.coordinator.api.replies import EXPECTED_ERRORS, classify_error
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.transport.connections import upgrade_connection
+from mirabel.coordinator.transport.turns import TurnQueue
 from mirabel.gateway.files import FileCache
 from mirabel.gateway.follower import FleetFollower
 from mirabel.gateway.reports import REPORT_BYTES_MAX, ReportService
-from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.security.credentials import Identity
 from mirabel.wire.boxes import ErrorReply, Report
 from mirabel.wire.stream import CHUNK_BYTES, STREAMED_FILE_BYTES_MAX, Frame
 
 STREAMS_PER_BOX_MAX = 4  # a new one ends the oldest, whose box may have lost its address
-PUSHES_PER_ITERATION = 64  # the first boxes' downloads proceed while the others are told
+DOWNLOADS_PER_ITERATION = 32
+# Pushes take their turns after the downloads that are waiting. A box whose download waited for long
+# would need another connection for its report.
+PUSHES_PER_TURN = 32
+_PUSH_RANK = 2
 STANDBY_INTERVAL_COUNT = 2.5  # a stream with no report for this many intervals is a standby
 # A round's end that moves forward by this part of a report interval is pushed.
 SHORTENING_FRACTION_MIN = 0.1
@@ -46,7 +51,7 @@ class _Stream:
             report.serving_variant != STABLE or bool(report.demand.alarm_task_indices)
         )
 
-    async def send_frame(self, kind: Frame, payload: bytes | memoryview = b"") -> None:
+    async def send_frame(self, kind: Frame, payload: bytes = b"") -> None:
         await self.socket.send_bytes(kind.value + payload)
 
     def abort(self) -> None:
@@ -60,6 +65,9 @@ class StreamService:
         self._reports = reports
         self._files = files
         self._streams: dict[str, list[_Stream]] = {}  # by box
+        self._framed_files: dict[str, bytes] = {}  # the newest, by digest
+        # Reports and views take no turn, so they wait for one short iteration of the event loop.
+        self._turns = TurnQueue(DOWNLOADS_PER_ITERATION)
 
     async def serve_stream(self, request: web.Request) -> web.StreamResponse:
         authorization = request.headers.get(hdrs.AUTHORIZATION, "")
@@ -115,11 +123,11 @@ class StreamService:
     async def _push_to_all(self, standby_s: float) -> None:
         streams = self._list_streams()
         streams.sort(key=lambda item: (item.reported_s < standby_s, not item.has_drift))
-        for start in range(0, len(streams), PUSHES_PER_ITERATION):
-            await asyncio.sleep(0)
+        for start in range(0, len(streams), PUSHES_PER_TURN):
+            await self._turns.wait_for_turn(_PUSH_RANK)
             if not self._follower.has_fresh_view:
                 raise UnavailableError("the gateway has no current view of the fleet")
-            for stream in streams[start : start + PUSHES_PER_ITERATION]:
+            for stream in streams[start : start + PUSHES_PER_TURN]:
                 with contextlib.suppress(ConnectionError):
                     await self._push_to_box(stream, standby_s)
 
@@ -161,9 +169,25 @@ class StreamService:
         is_delta = path.startswith("/v1/deltas/")
         if is_delta and (digest := self._files.find_offered_digest(path, identity.name)):
             fetch = await self._files.fetch_file(path, digest, authorization)
-            if len(content := memoryview(fetch.result()[1])) <= STREAMED_FILE_BYTES_MAX:
-                while len(content) > CHUNK_BYTES:
-                    await stream.send_frame(Frame.CHUNK, content[:CHUNK_BYTES])
-                    content = content[CHUNK_BYTES:]
-                return await stream.send_frame(Frame.REPLY, content)
+            if len(content := fetch.result()[1]) <= STREAMED_FILE_BYTES_MAX:
+                if digest not in self._framed_files:
+                    retained = list(self._framed_files.items())[-VARIANT_COUNT_MAX:]
+                    self._framed_files = dict(retained) | {digest: _encode_messages(content)}
+                messages = self._framed_files[digest]
+                await self._turns.wait_for_turn(not stream.has_drift)
+                if (transport := stream.request.transport) is not None:
+                    transport.write(messages)
+                return None
         return await stream.send_frame(Frame.USE_HTTP)
+
+
+def _encode_messages(content: Bytes) -> bytes:
+    """Return a file's binary WebSocket messages (RFC 6455), which are the same for every box."""
+    parts = []
+    for offset in range(0, max(len(content), 1), CHUNK_BYTES):
+        chunk = content[offset : offset + CHUNK_BYTES]
+        kind = Frame.CHUNK if offset + CHUNK_BYTES < len(content) else Frame.REPLY
+        size = 1 + len(chunk)
+        length = bytes([size]) if size < 126 else b"\x7e" + size.to_bytes(2)
+        parts.append(b"\x82" + length + kind.value + chunk)
+    return b"".join(parts)

@@ -45,6 +45,7 @@ class PollPlanner:
         self._draw_fraction = draw_fraction
         self._backoffs = self._create_backoffs()
         self.poll_time_s = math.inf
+        self._is_routine = False  # whether that poll only asks for the next round
 
     def record_reply(self, remaining_s: float, now_s: float, is_urgent: bool) -> None:
         """Poll just after the round ends. `remaining_s` is infinite while the fleet is frozen."""
@@ -54,16 +55,23 @@ class PollPlanner:
         jitter_s = self._draw_fraction() * scale_to_period(period_s, 0.03, 0.02, 4.0)
         # While the round is closing, the delay grows with the time since its end.
         self.poll_time_s = now_s + max(remaining_s, -remaining_s / 2) + commit_s + jitter_s
-        self._backoffs = self._create_backoffs()
+        self._backoffs, self._is_routine = self._create_backoffs(), True
+
+    def take_poll(self, expects_push: bool) -> bool:
+        """Call this at `poll_time_s`. Return whether to report."""
+        self.poll_time_s = math.inf
+        return not (self._is_routine and expects_push)
 
     def record_notice(self, now_s: float, is_from_standby: bool = False) -> None:
         """A stream has told of a later round, or has ended. The current gateway may yet push it."""
         delay_s = scale_to_period(self._round_period_s, 0.02, 0.02, 1.0)
         delay_s *= self._draw_fraction() + STANDBY_DELAY_FACTOR * is_from_standby
-        self.poll_time_s = min(self.poll_time_s, now_s + delay_s)
+        time_s = now_s + delay_s
+        self.poll_time_s = time_s if self._is_routine else min(self.poll_time_s, time_s)
+        self._is_routine = False
 
     def record_failure(self, now_s: float) -> None:
-        self.poll_time_s = now_s + next(self._backoffs)
+        self.poll_time_s, self._is_routine = now_s + next(self._backoffs), False
 
     def _create_backoffs(self) -> Iterator[float]:
         interval_s = get_report_interval_s(self._round_period_s)

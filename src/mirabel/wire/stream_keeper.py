@@ -46,6 +46,12 @@ class StreamKeeper:
         self._round = 0
         self._has_reported = asyncio.Event()
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether the box will hear of a new round, even if its gateway's machine dies."""
+        streams, urls = self._client.streams, self._client.urls
+        return self._client.current_url in streams and len(streams) >= min(len(urls), 2)
+
     def record_reply(self, directive: Directive) -> None:
         self._round = directive.round
         self._has_reported.set()

@@ -113,7 +113,13 @@ class Reporter:
         if self._poll_timer is not None:
             self._poll_timer.cancel()
         if math.isfinite(delay_s := self._polls.poll_time_s - time.monotonic()):
-            self._poll_timer = asyncio.get_running_loop().call_later(delay_s, self._signal.notify)
+            self._poll_timer = asyncio.get_running_loop().call_later(delay_s, self._start_poll)
+
+    def _start_poll(self) -> None:
+        # An uploader polls anyway, to learn soon whether the replicas have lost its update.
+        is_uploader = bool(self._create_report(self._demand).announced_round)
+        if self._polls.take_poll(self._streams.is_complete and not is_uploader):
+            self._signal.notify()
 
     async def _follow_pushes(self) -> None:
         while True:
