@@ -43,6 +43,9 @@ from mirabel.wire.fleet import FleetSettings, compute_settings_checksums
 from mirabel.wire.stream_keeper import StreamKeeper
 
 BOXES_PER_PROCESS_MAX = 5000  # each has up to three sockets
+# Real boxes each have a processor. With more at once, this process's own lag would cause timeouts.
+DOWNLOADS_PER_PROCESS_MAX = 256
+LAG_INTERVAL_S = 0.1
 IP_BIND_ADDRESS_NO_PORT = 24  # Linux; some builds of Python lack this name
 DRIFTED_FRACTION = 0.05  # they report a variant, and no alarm, which would shorten the rounds
 FILE_BYTES_MAX = 1 << 30
@@ -70,6 +73,7 @@ class Observations:
     started_at: list = field(default_factory=list)  # when each box got its first version
     receipts: list = field(default_factory=list)  # each a round and a box
     report_latencies_s: list = field(default_factory=list)
+    lag_s: float = 0.0  # the longest of the emulator's own event loops
     counts: Counter = field(default_factory=Counter)
 
     def add_observations(self, other):
@@ -79,6 +83,7 @@ class Observations:
         self.started_at += other.started_at
         self.receipts += other.receipts
         self.report_latencies_s += other.report_latencies_s
+        self.lag_s = max(self.lag_s, other.lag_s)
         self.counts += other.counts
 
 
@@ -90,6 +95,7 @@ class _Shard:
     def __post_init__(self):
         self.context = create_client_context(self.target.ca_file) if self.target.ca_file else None
         self.checksums = compute_settings_checksums(self.target.fleet)
+        self.downloads = asyncio.Semaphore(DOWNLOADS_PER_PROCESS_MAX)
         self.digest = compute_digest(self.target.update)
 
 
@@ -160,7 +166,14 @@ class EmulatedBox:
         if self._timer is not None:
             self._timer.cancel()
         delay_s = min(self._polls.poll_time_s, self._next_sample_s) - time.monotonic()
-        self._timer = asyncio.get_running_loop().call_later(delay_s, self._is_report_due.set)
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._start_report)
+
+    def _start_report(self):
+        expects_push = self._keeper.is_complete and not self._announced_round
+        if self._next_sample_s <= self._polls.poll_time_s or self._polls.take_poll(expects_push):
+            self._is_report_due.set()
+        else:
+            self._schedule_report()
 
     def _create_report(self):
         uptime_s, task_count = (
@@ -285,7 +298,8 @@ class EmulatedBox:
         if pointer.digest != self._digest:
             has_delta = self._digest is not None and pointer.delta_base_digest == self._digest
             path = f"/v1/{'deltas' if has_delta else 'models'}/{pointer.digest}"
-            await self._client.download_file(path, content, FILE_BYTES_MAX)
+            async with self._shard.downloads:
+                await self._client.download_file(path, content, FILE_BYTES_MAX)
             if not has_delta:
                 content.check_digest(pointer.digest)
         self._version, self._digest = pointer.version, pointer.digest
@@ -296,14 +310,22 @@ class EmulatedBox:
             observations.drifted_delivered_at[pointer.version].append(time.monotonic())
 
 
+async def measure_lag(shard):
+    while True:
+        due_s = time.monotonic() + LAG_INTERVAL_S
+        await asyncio.sleep(LAG_INTERVAL_S)
+        shard.observations.lag_s = max(shard.observations.lag_s, time.monotonic() - due_s)
+
+
 async def serve_shard(connection, indices, target):
     loop, shard = asyncio.get_running_loop(), _Shard(target)
     boxes = [EmulatedBox(index, shard) for index in indices]
     gc.freeze()
-    gc.set_threshold(100_000, 100, 100)  # a real box has no other box's objects to traverse
+    gc.set_threshold(20_000, 1000, 1000)  # a real box has no other box's objects to traverse
     connection.send("ready")
     async with asyncio.TaskGroup() as tasks:
         window_s = await loop.run_in_executor(None, connection.recv)
+        tasks.create_task(measure_lag(shard))
         for box in boxes:
             tasks.create_task(box.run(window_s))
         while await loop.run_in_executor(None, connection.recv):

@@ -4,6 +4,9 @@
 
 The boxes boot during the first round. A fault hits every process of the leader's machine 0.2 s
 before a round's end. Delivery is timed from the first box that hears of the commit.
+
+Give the boxes a core for every 3,000. If `emulator_lag_s` nears a box's timeout of 2 s, or their
+`delivery_cpu_s` fills their cores, the figures are those of the emulator.
 """
 
 from benchmarks.rounds.large_fleet import FAULT_SIGNALS, create_fleet_parser, run_large_fleet

@@ -74,6 +74,13 @@ class CpuMeter:
                     usage = sum(process.cpu_times()[:2]), process.memory_info().rss
                     self._processes[process.pid] = (role, *usage)
 
+    def sum_cpu_s(self):
+        self.sample_processes()
+        totals_s = Counter()
+        for pid, (role, cpu_s, _) in self._processes.items():
+            totals_s[role] += cpu_s - self._first_s.get(pid, 0.0)
+        return {role: round(cpu_s, 1) for role, cpu_s in totals_s.items()}
+
     def summarize(self, box_count):
         self.sample_processes()
         elapsed_s, cores, memory = time.monotonic() - self._started_s, defaultdict(list), Counter()
@@ -127,6 +134,7 @@ class LargeFleet:
         ends_s, leader_id = time.monotonic() + state.remaining_s, find_leader(self.operator)
         time.sleep(max(ends_s - fault_lead_s - 1 - time.monotonic(), 0))
         meter.sample_processes()
+        delivery_meter = self._create_meter()
         self.boxes.collect_observations(observations)
         time.sleep(max(ends_s - fault_lead_s - time.monotonic(), 0))
         if fault is not None:
@@ -134,6 +142,7 @@ class LargeFleet:
         version = state.model.version + 1
         times_s = observations.delivered_at[version]
         self._wait_for_boxes(observations, times_s, DELIVERY_TIMEOUT_S)
+        delivery_cpu_s = delivery_meter.sum_cpu_s()
         time.sleep(2)  # for the receipts
         self.boxes.collect_observations(observations)
         usage = meter.summarize(box_count)
@@ -160,6 +169,7 @@ class LargeFleet:
             "delivered_p50_s": np.quantile(delays_s, 0.5, method="higher"),
             "delivered_p99_s": np.quantile(delays_s, 0.99, method="higher"),
             "drifted_p99_s": np.quantile(drifted_s, 0.99),
+            "delivery_cpu_s": delivery_cpu_s,
             "download_bytes": observations.counts["downloaded_bytes"] // box_count,
             **_summarize_reports(observations),
             **usage,
@@ -198,6 +208,7 @@ def _summarize_reports(observations):
     return {
         "reports": len(latencies_s),
         "failed_reports": observations.counts["failed_reports"],
+        "emulator_lag_s": observations.lag_s,
         "report_p99_ms": round(1000 * np.quantile(latencies_s, 0.99)),
     }
 
