@@ -11,6 +11,7 @@ from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.latency import calibrate_latency
 from mirabel.scheduling.meter import Meter
+from mirabel.scheduling.replay import ReplayCore
 from mirabel.scheduling.settings import ServingSettings
 from tests.support.scheduling import create_server, draw_arrivals, simulate_box, stop_periodically
 
@@ -46,12 +47,16 @@ class Row(NamedTuple):
     row_count: int
     route: int | None
 
+    @property
+    def task_indices(self):
+        return (self.camera,)
+
 
 def replay_rows(rows, uses_shortcuts, target_ms, budget):
     """Return each batch's start and requests, the refusals, and the shortened admissions."""
     meter, generator = Meter(budget, ComputeCosts()), np.random.default_rng(1)
     latency = calibrate_latency(meter.get_batch_duration, 0.15, 256)
-    core = ServingCore(ServingSettings(target_latency_ms=target_ms), 0.15, latency)
+    core = ReplayCore(ServingSettings(target_latency_ms=target_ms), 0.15, latency)
     core.is_replaying = core.has_drift = True
     log, running, index, shortened_count, now_s = [], [], 0, 0, 0.0
 
@@ -80,13 +85,15 @@ def replay_rows(rows, uses_shortcuts, target_ms, budget):
         arrived = rows[: bisect.bisect(rows, now_s, key=lambda row: row.arrival_s)]
         while index < len(arrived):
             if uses_shortcuts:
-                start, index = index, core.submit_rows(arrived, index, now_s)
+                refusals = []
+                start, index = index, core.submit_requests(arrived, index, now_s, refusals)
+                log += [(reason, row.index) for row, reason in refusals]
                 shortened_count += index - start
             if index == len(arrived) or run_device((row := rows[index]).arrival_s):
                 continue
             arguments = (row.row_count, row.arrival_s, row.deadline_s, now_s)
             if reason := core.check_arrival(row.arrival_s, now_s) or core.submit(
-                row, (row.camera,), *arguments
+                row, row.task_indices, *arguments
             ):
                 log.append((reason, index))
             index += 1
@@ -108,7 +115,7 @@ def test_shortcuts_of_a_replay_make_the_same_decisions(rate_per_s, target_ms, bu
         rows.append(Row(index, time_s, time_s + timeout_s, camera, row_count, route))
     actual, shortened_count = replay_rows(rows, True, target_ms, budget)
     assert actual == replay_rows(rows, False, target_ms, budget)[0]
-    assert shortened_count > (0.7 if target_ms and rate_per_s <= 250 else 0.01) * len(rows)
+    assert shortened_count > 0.9 * len(rows)
 
 
 def get_read_delay(timeout_s=0.15, rate_per_s=20, **options):

@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections.abc import Sequence
-from typing import Protocol
+from typing import Any, Protocol
 
 from mirabel.box.serving.batches import (
     BatchResult,
@@ -20,7 +20,8 @@ from mirabel.box.serving.replay import MeteredBatch, Replay
 from mirabel.box.serving.reservations import Reservation
 from mirabel.box.serving.workers import WorkerPool
 from mirabel.box.shared_state import SharedState
-from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore
+from mirabel.scheduling.core import SATURATED_FRACTION
+from mirabel.scheduling.replay import ReplayCore
 from mirabel.scheduling.settings import DEFAULT_PRIORITY
 
 logger = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ class InferenceEngine:
     def __init__(self, device: Device, shared_state: SharedState, deadline_s: float) -> None:
         self.counters = ServingCounters()
         self.cameras = shared_state.cameras
-        self.core: ServingCore[Inference] | None = None
+        self.core: ReplayCore[Inference] | None = None
         self.loaded: LoadedModel | None = None
         self.next_loaded: LoadedModel | None = None  # replaces `loaded` at `swap_model`
         self.closed_reason: str | None = "no_model"  # why every request is refused
@@ -69,7 +70,7 @@ class InferenceEngine:
         self._predicted_s = 0.0
         self._slowed_at_s = self._late_logged_at_s = -math.inf
 
-    def start_serving(self, core: ServingCore[Inference]) -> None:
+    def start_serving(self, core: ReplayCore[Inference]) -> None:
         self.core = core
         self.swap_model()
         if self.closed_reason == "no_model":
@@ -130,12 +131,21 @@ class InferenceEngine:
             return None
         return core.check_arrival(arrival_s, now_s) or core.check_overload(task_indices)
 
-    def submit_rows(self, requests: Sequence[Inference], index: int, now_s: float) -> int:
-        """Admit `requests[index:]` up to the first that needs `submit`, and return its index."""
+    def submit_requests(
+        self,
+        requests: Sequence[Inference],
+        index: int,
+        now_s: float,
+        refusals: list[tuple[Any, Any]],
+    ) -> int:
+        """Submit `requests[index:]` up to the first that needs `submit`, and return its index.
+
+        `refusals` must be empty. It gets each refused request and its reason, which are counted.
+        """
         core, end = self.core, index
         if core is None or self.closed_reason or self.next_loaded or self._reservation:
             return index
-        while (end := core.submit_rows(requests, end, now_s)) < len(requests):
+        while (end := core.submit_requests(requests, end, now_s, refusals)) < len(requests):
             can_start = self._running is None and core.is_replaying
             if not (can_start and self._run_device(core, now_s, requests[end].arrival_s)):
                 break
@@ -144,7 +154,11 @@ class InferenceEngine:
             for task_index in request.task_indices:
                 offered[task_index] += 1
                 backlog[task_index] += 1
-        self.pending_count += end - index
+        for request, reason in refusals:
+            self.counters.refusals[reason] += 1
+            for task_index in request.task_indices:
+                backlog[task_index] -= 1
+        self.pending_count += end - index - len(refusals)
         return end
 
     def check_decoding(self, arrival_s: float, now_s: float) -> str | None:
@@ -202,7 +216,7 @@ class InferenceEngine:
             return now_s - reservation.requested_at_s > timeout_s
         return False
 
-    def _predict_decoding(self, core: ServingCore[Inference], request: Inference) -> float:
+    def _predict_decoding(self, core: ReplayCore[Inference], request: Inference) -> float:
         decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
         if self._device.is_metered:  # the CPU decodes while that device works
             return max(0.0, decode_s - request.row_count * core.latency.row_s)
@@ -277,12 +291,12 @@ class InferenceEngine:
                 self.responder.send_late(expired)
                 self._remove_requests(expired)
 
-    def _may_read_first(self, core: ServingCore[Inference]) -> bool:
+    def _may_read_first(self, core: ReplayCore[Inference]) -> bool:
         """Return whether answers may wait for the input, whose batch would share their pass."""
         return core.has_target and not (self.next_loaded or core.host.has_recent_stop)
 
     def _run_workers(
-        self, core: ServingCore[Inference], workers: WorkerPool, may_start: bool
+        self, core: ReplayCore[Inference], workers: WorkerPool, may_start: bool
     ) -> None:
         is_swapping = self.next_loaded is not None
         if not (may_start and is_swapping):  # the caller tries to swap after the last batch ends
@@ -297,7 +311,7 @@ class InferenceEngine:
         self._finished.append((requests, completion))
         self._send_answers()
 
-    def _run_device(self, core: ServingCore[Inference], now_s: float, until_s: float) -> bool:
+    def _run_device(self, core: ReplayCore[Inference], now_s: float, until_s: float) -> bool:
         """Return whether a batch has started."""
         device, loaded, has_started = self._device, self.loaded, False
         if loaded is None:
@@ -333,7 +347,7 @@ class InferenceEngine:
                 break
         return has_started
 
-    def _finish_batch(self, core: ServingCore[Inference], now_s: float) -> None:
+    def _finish_batch(self, core: ReplayCore[Inference], now_s: float) -> None:
         if (metered := self._replay.running) is not None:
             if metered.end_s <= now_s:
                 self._running = self._replay.running = None

@@ -17,7 +17,7 @@ from mirabel.box.serving.refusals import REFUSAL_REPLIES
 from mirabel.learning.model.model import Model
 
 _REQUEST_COUNT_MAX = 64  # between two checks of the event loop's time slice
-_SIZE_COUNT_MAX, _TEMPLATE_COUNT_MAX = 128, 32  # the second is for each size
+_TEMPLATE_COUNT_MAX, _SAME_SIZE_COUNT_MAX = 256, 32
 
 
 class TemplateTable:
@@ -33,8 +33,8 @@ class TemplateTable:
         key = (head, template.prefix, template.suffix, size := len(head) + template.body_bytes)
         if size >= READ_BYTES or (model is self.model and key in self._keys):
             return
-        is_full = len(self.by_size.get(size, ())) >= _TEMPLATE_COUNT_MAX
-        if is_full or len(self.by_size) >= _SIZE_COUNT_MAX or model is not self.model:
+        is_full = len(self.by_size.get(size, ())) >= _SAME_SIZE_COUNT_MAX
+        if is_full or len(self._keys) >= _TEMPLATE_COUNT_MAX or model is not self.model:
             self.model, self.by_size, self._keys = model, {}, set()
         self._keys.add(key)
         self.by_size.setdefault(size, []).append(template.prepend_head(head))
@@ -110,22 +110,25 @@ class Intake:
         engine, index, now_s = self._engine, 0, time.monotonic()
         if now_s - self._pool.loop.polled_at_s > MASK_AGE_MAX_S:
             self._exclude_fins(exchanges)
-        while (index := engine.submit_rows(exchanges, index, now_s)) < len(exchanges):
-            self._admit_request(exchanges[index], now_s)
-            index, now_s = index + 1, time.monotonic()
+        while index < len(exchanges):
+            refusals: list[tuple[Exchange, str]] = []
+            index = engine.submit_requests(exchanges, index, now_s, refusals)
+            if index < len(exchanges):
+                if reason := self._submit_request(exchanges[index], now_s):
+                    refusals.append((exchanges[index], reason))
+                index, now_s = index + 1, time.monotonic()
+            for exchange, reason in refusals:
+                rows, sent_at_s = (exchange.task_indices, exchange.row_count), time.monotonic()
+                engine.record_sent_refusal(*rows, exchange.arrival_s, "refusal", sent_at_s)
+                if not exchange.connection.send_reply(exchange, REFUSAL_REPLIES[reason], False):
+                    exchange.connection.flush()
         return True
 
-    def _admit_request(self, exchange: Exchange, now_s: float) -> None:
-        engine, kind, arrival_s = self._engine, exchange.kind, exchange.arrival_s
-        tasks, row_count = exchange.task_indices, exchange.row_count
-        if reason := engine.check_arrival(tasks, arrival_s, now_s):
-            engine.count_refusal(reason, tasks, row_count)
-        else:
-            reason = engine.submit(exchange, now_s, kind.layout.output_s, kind.priority)
-        if reason:
-            engine.record_sent_refusal(tasks, row_count, arrival_s, "refusal", time.monotonic())
-            if not exchange.connection.send_reply(exchange, REFUSAL_REPLIES[reason], False):
-                exchange.connection.flush()
+    def _submit_request(self, exchange: Exchange, now_s: float) -> str | None:
+        engine, kind = self._engine, exchange.kind
+        if reason := engine.check_arrival(exchange.task_indices, exchange.arrival_s, now_s):
+            return engine.count_refusal(reason, exchange.task_indices, exchange.row_count)
+        return engine.submit(exchange, now_s, kind.layout.output_s, kind.priority)
 
     def _exclude_fins(self, exchanges: list[Exchange]) -> None:
         """The poll's masks lack a FIN that came after it."""

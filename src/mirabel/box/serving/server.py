@@ -44,8 +44,8 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import get_policy
-from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
+from mirabel.scheduling.replay import ReplayCore
 from mirabel.scheduling.settings import ServingSettings
 from mirabel.security.label_credentials import read_label_credential
 from mirabel.security.tls import create_server_context, is_loopback
@@ -293,7 +293,7 @@ class _Server:
             self._schedule_swap(loaded, latency)
         else:
             measure_wait = functools.partial(next, generate_queue_waits())
-            core = ServingCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
+            core = ReplayCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
             core.host.crowded_wait_s = compute_crowded_wait()
             core.has_backlog = self._frontend.has_backlog
             self._engine.start_serving(core)
