@@ -142,7 +142,8 @@ def test_box_without_the_base_version_does_not_train_and_says_so_once(machine):
     assert machine.handle_timer(239.5) == []
 
 
-def test_slow_upload_leaves_training_time_in_a_short_round(machine):
+def test_slow_upload_leaves_training_time_in_a_short_round(machine, monkeypatch):
+    monkeypatch.setattr(VariantSelector, "has_drift", True)
     start_upload(machine)
     machine.finish_upload(UPLOAD, UploadOutcome.ACCEPTED, 30.0)
     machine.accept_directive(create_directive(0.0), 120.0)
@@ -179,6 +180,7 @@ def test_only_a_box_with_a_drift_uploads_in_a_short_round(
     machine.accept_directive(create_directive(119.0, 6), 121.0)
     machine.accept_directive(create_directive(duration_s - 5.0, 6), 125.0)
     effects = machine.accept_checkpoint(create_checkpoint(key=key), 108.0 + duration_s)
+    effects += machine.handle_timer(119.0 + duration_s)
     assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "early_round")]
 
 
@@ -194,7 +196,18 @@ def test_a_full_round_that_a_box_hears_of_late_is_not_taken_for_an_early_one(
 
 def test_a_quiet_box_does_not_upload_when_its_first_round_is_shortened(machine):
     machine.accept_directive(create_directive(12.0), 38.0)
-    assert machine.accept_checkpoint(create_checkpoint(), 39.0) == [UploadResult(5, "early_round")]
+    assert machine.accept_checkpoint(create_checkpoint(), 39.0) == []
+    assert machine.handle_timer(machine.wake_time_s) == [UploadResult(5, "early_round")]
+
+
+@pytest.mark.parametrize("has_drift", [False, True])
+def test_only_a_box_with_a_drift_trains_and_announces_in_an_early_round(
+    machine, has_drift, monkeypatch
+):
+    machine.accept_directive(create_directive(22.0), 28.0)
+    monkeypatch.setattr(VariantSelector, "has_drift", has_drift)
+    assert (machine.get_job().stop_time_s is not None) == has_drift
+    assert machine.get_announced_round(log_end_position=1) == 5 * has_drift
 
 
 @pytest.mark.parametrize(
@@ -204,6 +217,7 @@ def test_a_quiet_box_does_not_upload_when_its_first_round_is_shortened(machine):
 def test_a_box_with_an_alarm_has_shorter_margins_in_a_shortened_round(
     machine, alarmed, remaining_s, is_urgent, monkeypatch
 ):
+    monkeypatch.setattr(VariantSelector, "has_drift", True)
     lead_s = 120.0 - machine.get_job().stop_time_s
     monkeypatch.setattr(TaskAlarms, "list_tasks", lambda _: alarmed)
     machine.accept_directive(create_directive(remaining_s), 60.0)

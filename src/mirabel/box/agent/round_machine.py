@@ -187,7 +187,7 @@ class RoundMachine:
     def get_announced_round(self, log_end_position: int) -> int:
         """Return the round that the box expects to send an update for, or 0."""
         if self._phase is _Phase.TRAINING:
-            will_upload = self._has_labels(log_end_position) and self.invitation.is_invited
+            will_upload = self._has_labels(log_end_position) and not self._find_skip_reason()
             # A result, such as `trainer_late`, means that the upload was due and had no update.
             is_late = self.last_result.round == self.key.round
             is_late |= self._heard_time_s > self._end_time_s
@@ -320,6 +320,15 @@ class RoundMachine:
     def _has_labels(self, log_end_position: int) -> bool:
         return log_end_position > self.used_labels.position and not self._models.is_on_canary
 
+    def _find_skip_reason(self) -> str | None:
+        """Return why the box neither trains, announces nor uploads in this round, or `None`."""
+        if not self.invitation.is_invited:
+            return "not_invited"
+        duration_s = self._end_time_s - self._start_time_s
+        is_early = duration_s < EARLY_ROUND_FRACTION * self._round_period_s
+        # It would cost bytes, and the gate would delay the commit that other boxes wait for.
+        return "early_round" if is_early and not self._models.selector.has_drift else None
+
     def _review_invitation(self, directive: Directive, now_s: float) -> None:
         if self._phase is _Phase.TRAINING:
             selector, has_labels = self._models.selector, self._has_labels(self._log_end_position)
@@ -372,8 +381,8 @@ class RoundMachine:
         is_usable = checkpoint and (
             checkpoint.header.is_alarmed or not selector.get_focus().is_alarmed
         )
-        is_invited = self.invitation.is_invited
-        if checkpoint and is_usable and is_invited and not self._is_awaiting_verdict():
+        skip_reason = self._find_skip_reason()
+        if checkpoint and is_usable and not skip_reason and not self._is_awaiting_verdict():
             return self._take_checkpoint(checkpoint)
         start_time_s = self._end_time_s - self._plan_upload(directive).start_lead_s
         if now_s < (due_time_s := max(start_time_s, self._recovery_time_min_s)):
@@ -381,8 +390,8 @@ class RoundMachine:
             return []
         if self._models.is_on_canary:
             return self._record_result(self.key.round, "canary")
-        if not is_invited:
-            return self._record_result(self.key.round, "not_invited")
+        if skip_reason:
+            return self._record_result(self.key.round, skip_reason)
         if (job := self.get_job()) is None:
             code = "unreachable" if self._has_base() else "model_not_downloaded"
             return self._record_result(self.key.round, code)
@@ -397,12 +406,6 @@ class RoundMachine:
         if payload is None:
             code = "no_compute" if header.is_step_pending else "nothing_new"
             return self._record_result(self.key.round, code)
-        is_early = (
-            self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
-        )
-        # It would cost bytes, and the gate would delay the commit that other boxes wait for.
-        if is_early and not self._models.selector.has_drift:
-            return self._record_result(self.key.round, "early_round")
         self._phase = _Phase.STORING
         payload = self.invitation.submit_update(payload)
         return [StoreUpdate(self.key, payload, header.next_used_labels)]
@@ -435,7 +438,7 @@ class RoundMachine:
         directive = self._directive
         if directive is None or directive.frozen or self._phase is not _Phase.TRAINING:
             return None
-        if not self.invitation.is_invited:
+        if self._find_skip_reason():
             return None
         return self._end_time_s - self._plan_upload(directive).stop_lead_s
 
