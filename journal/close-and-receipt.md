@@ -21,10 +21,10 @@ The figures in this table are a simulation's or a prototype's, in added points o
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| A late update | Dropped: +2.4 and +0.5 with 30% late. Applied unchanged in the next round: +2.5 and +0.2, and with ResNet-18 41.9% wrong against 38.3% dropped, since it repeats a correction. With the missed step subtracted: 0.3 to 0.7 better than dropped | Never applied. Its labels count in the box's next update. It is not sent again either: the announcement lists it as late with no bytes. Subtraction is not built |
+| A late update | Dropped: +2.4 and +0.5 with 30% late. Applied unchanged in the next round: +2.5 and +0.2, and with ResNet-18 41.9% wrong against 38.3% dropped, since it repeats a correction. With the missed step subtracted: 0.3 to 0.7 better than dropped | Never applied. Its labels count in the box's next update. It is not sent again either: the announcement lists it as late with no bytes. Subtraction [tied with that](cohorts.md#late-updates-are-dropped) |
 | How long to wait | A commit after 2 s: +0.6 and -0.1. After 10 s: +2.7 and +2.2 | 2 s for stragglers. A flood or a crash would lose far more than 30%, so it gets up to a period |
 | Who sums | Each holder, as before, or the closer. Two partial sums that share a resent update cannot be merged | The closer. Every live replica holds and presums everything, so a new closer starts with nothing to do |
-| What a box of 0.4.0 is told | 200 on arrival, which it takes for a receipt; or 102 until the commit | The second, since the first breaks the receipt's promise. Its planner takes the wait for transfer time, so it trains less |
+| What a box of 0.4.0 is told | 200 on arrival, which it takes for a receipt; or 102 until the commit | The second, since the first breaks the receipt's promise. Its planner takes the wait for transfer time; [see below](#boxes-of-040) |
 | How copies travel | Pushes alone fail across a one-way cut and after a restart. Fetches alone bypass the workers, and miss a replica that nobody can call | Push on arrival, and fetch what has been missing for 2 s. With 0.5 s, a flood of 1,000 made 218 fetches, although only 17 pushes were given up |
 | When 202 is sent | After the local copy: the box would need up to a report interval to notice that replica's death | After a majority, so that one failure needs no box |
 | Revocations | A linearizable read for each upload, as before; or a comparison in the swap | The swap. It also withdraws an update that arrived before the revocation. Only `revoke` writes the compared key, so enrolling a fleet cannot starve a close |
@@ -60,7 +60,47 @@ Sending each update only to the closer and its successor would need 2.3 copies, 
 - **An announcement that lasts.** A box with a late trainer kept announcing, and so was waited for after a crash. It now withdraws when its upload is due.
 - **A replica's return as a failure.** A restarted replica told its peers so, although no box moves then. The demo's round waited 8.5 s for its paused boxes. Only a closer's own return counts now.
 - **A box's own limit on an outage.** Boxes stopped their fast retries 120 s after the round's end, but the round waits for a quorum without limit. When two of three replicas returned after 150 s, 4 of 8 real boxes were still in a 16 s timeout on the third, and were late. With fast retries 2 still were: they took the round for overdue, and left the replica that had just answered.
-- **Weights.** Boxes are counted, not weighted: an update's weight is known only once it is trained.
+- **Counting boxes.** Ten surging boxes among 310 got 2 s, although they had 29% of the weight. Boxes now announce an expected weight. A claim counts for at most 50 times the median, or one box could close a flood.
+- **At most 2 s for an early round.** With 1,000 starved boxes, one committed 21 updates. In the simulator, with uplinks that fall to 0.1 Mbit/s at the onset, it committed none: 28.8, 22.2 and 25.9% bad answers
+  for three seeds. Waiting for the first few gave 25.6, 19.0 and 25.6%. Beyond 32 updates a wait costs more than it gains, so 2 s still applies then. A first version wanted half of each group's weight, and waited 10 s in vain for three slow boxes of six.
+  No rule helps where trainers get no CPU time, since no upload progresses.
+- **One stall timeout.** With 40 s rounds it was 1 s, less than a box needs to leave a congested replica, and two of eight updates were late. An upload that has begun now gets 2 s.
+
+## Boxes of 0.4.0
+
+Such a box starts its upload 1.5 times its slowest recent upload before the end, and that duration now includes the wait for the commit. So the lead grew to its limit of two thirds of a period,
+and a drift that began later missed its early round. Three real boxes had 53.3 and 58.1% wrong answers, against 44.6, 45.5 and 45.3% with a coordinator of 0.4.0.
+
+| Option | Why not |
+| --- | --- |
+| A retriable reply after spooling | The client's clock runs from its first attempt |
+| A 4xx after spooling, which it does not measure | It would not send the update again after a restart of the replicas. And the next late upload's doubled duration would never leave its last three |
+| A later end, by the wait that it has probably measured | A restarted box has measured nothing, and would miss the round |
+| **A lead of a whole period, and an end later by two thirds of one** | Chosen. The limit makes the start independent of any measurement. 44.7% wrong, one run |
+
+It gets the true end once its update is held, so that it polls in time.
+
+## The stable model's gate
+
+ResNet-18's gate takes 2.7 to 3.5 core-seconds, or 8.4 to 8.7 if it refuses, and a variant's close 0.2. Gating after the commit would apply each step a round late, which is the repeated correction above.
+Adding stragglers after the gate would commit bytes that it never saw. So boxes without a drift upload earlier, the closer rehearses their step, and the gate remembers its last three models.
+The close must reuse the rehearsal's sum, since another order of additions rounds differently. The gate's duration is the shortest that it has measured, or a busy host would turn this on for a small model.
+
+`python -m benchmarks.rounds.slow_gate`, with ResNet-18 in INT8 on 2,000 rows, and one replica on four cores of a host that other work overloaded. Seconds from the round's end to the commit, with 300 stable updates and a new variant:
+
+| The stable step | Gate in the close | Gate before the end |
+| --- | --- | --- |
+| Passes | 3.7, 3.7 | 0.9, 0.9 |
+| Is refused at every length | 12.8 | 2.0: the gate was still running, and the variant did not wait |
+
+A variant of a whole model still runs one pass of its own, to find whether it is harmless.
+
+## A replica on a slow link
+
+With one replica at 400 kbit/s, eight real boxes' commit came 5.6 to 11.9 s late. Its boxes stayed until its heartbeats failed, and the closer then waited 1.5 s for one more heartbeat.
+A box now compares the kernel's round trip time on its upload with a probe of the next replica. A busy replica's kernel still acknowledges at once, so a flood moves no box, and on the box's own congested link both are slow.
+One box returned when the queue had drained, and took 11 s, so it now stays away. Ten runs on a heavily loaded host then had delays of 0.3 to 4.8 s, and 5.3 s once, and counted every update. In the two longest, an upload had first stalled for about 3 s.
+At 100 kbit/s, with 20% loss, or with either direction cut, the delay was at most 0.2 s, one run each for the leader and a follower.
 
 ## Testing
 

@@ -2,8 +2,8 @@
 
     python -m journal.alternatives.late_subtraction [--subtract] SEED...
 
-It patches the simulator, in the rejected design's favour: the late transfer costs the box's next
-one no bandwidth, and it counts only if that next one would be late too, or does not exist.
+It patches the simulator. A late update takes the place of its box's next one, as it would if the
+box continued the transfer.
 """
 
 import argparse
@@ -17,7 +17,6 @@ from mirabel.harness.events import SlowLink
 from mirabel.harness.simulation.box import SimulatedBox
 from mirabel.harness.simulation.messages import StoredUpdate, UploadTimes
 from mirabel.learning.exchange.updates import decode_update, encode_update, inspect_update
-from mirabel.scheduling.upload_timing import GRACE_MAX_S
 
 BOX_COUNT = 20
 finish_round = SimulatedBox.finish_round
@@ -32,7 +31,7 @@ def finish_round_with_subtraction(box):
     arrival_s = result.upload_times.arrival_s if result.update else math.inf
     if current.end_s < arrival_s < math.inf:
         box.late = (current.round, box.accepted_payload, parameters, arrival_s)
-    if late is None or arrival_s <= current.end_s + GRACE_MAX_S:
+    if late is None:
         return result
     round_number, payload, old_parameters, late_arrival_s = late
     if box._counted_round == round_number or late_arrival_s > current.end_s:

@@ -133,7 +133,8 @@ class GuidanceService:
         alarmed_count = len(self._early_commits.alarmed_box_ids)
         count = alarmed_count if has_alarm else len(self._monitor.telemetry.indices)
         is_sampled = self.guidance is not None and bool(self.guidance.cohort_thresholds)
-        return max(min(count, len(self.roster)) if is_sampled else count, 1)
+        count_max = self._policy.aggregation.cohort_size if has_alarm else len(self.roster)
+        return max(min(count, count_max) if is_sampled else count, 1)
 
 
 def compute_pacing_lead_s(
