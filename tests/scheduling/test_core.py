@@ -211,6 +211,16 @@ def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_
         assert np.nanmax(outcomes.latencies_s) <= DEADLINE_S
 
 
+def test_onset_of_an_overload_is_on_time_if_batches_begin_to_end_8_ms_late():
+    for seed in range(20):
+        outcomes = simulate_box(
+            *draw_onset((90, 90, 80), 2, (300, 300, 300), seed, clump_size=6),
+            get_resume_time=lambda time_s: time_s + 0.008 * (time_s >= 2),
+            is_replaying=False,
+        )
+        assert len(outcomes.list_late_arrivals()) == 0
+
+
 def test_onset_of_an_overload_spares_the_small_tasks():
     refused = []
     for seed in range(20):

@@ -91,3 +91,26 @@ def test_stop_during_a_batch_widens_the_margin_and_does_not_slow_the_estimate():
         core.record_wake(start_s + 0.033)
         core.finish_batch(0.033, start_s + 0.033)
     assert (core.host.margin_s, core.latency.row_s) == pytest.approx((0.036, 0.002))
+
+
+def test_image_that_decodes_slower_than_predicted_makes_no_other_request_late():
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.002, 0.0001))
+    predicted_s, actual_s = 0.08, 0.16
+    core.submit("image", (0,), 1, 0.0, 0.15, 0.0, decode_s=predicted_s)
+    assert core.submit("tensor", (1,), 1, 0.0, 0.15, 0.0) is None
+    now_s = reply_s = 0.0
+    while batch := core.start_batch(now_s):
+        decode_s = actual_s * ("image" in list_requests(batch))
+        now_s += 0.002 + decode_s
+        core.finish_batch(0.002 + decode_s, now_s, decode_s)
+        reply_s = now_s if "tensor" in list_requests(batch) else reply_s
+    assert "tensor" not in core.expired and reply_s <= 0.15
+
+
+def test_request_that_arrives_during_an_expensive_image_allows_for_twice_its_prediction():
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.002, 0.0001))
+    assert core.submit("image", (0,), 1, 0.0, 0.15, 0.0, decode_s=0.08) is None
+    core.start_batch(0.0)
+    assert core.submit("early", (1,), 1, 0.005, 0.155, 0.005) == "deadline"
+    core.plan_wait(0.005, math.inf)
+    assert core.submit("later", (1,), 1, 0.07, 0.22, 0.07) is None

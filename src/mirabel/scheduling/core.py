@@ -41,6 +41,10 @@ _ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
 # the second, so that batches stay large and other routes find room.
 _SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
+# Without a replay, delays add up. Every route leaves a guard for up to so many batches in line.
+_GUARDED_BATCH_COUNT = 2
+# Other requests stay on time if decoding takes twice its prediction. The margin covers this much.
+_EXPENSIVE_DECODE_S = 0.02
 _OVERLOAD_UTILIZATION = 0.9
 # Above this, a second model's overhead takes too much of the time that is left for training.
 _TWO_MODEL_UTILIZATION_MAX = 0.82
@@ -166,7 +170,11 @@ class ServingCore(Generic[R]):
             margin_s = delay_s
         if deadline_s != arrival_s + self._deadline_s:
             margin_factor = self._record_timeout(deadline_s - arrival_s, now_s)
-        due_s = deadline_s - margin_factor * margin_s
+        due_s, spare_s = deadline_s - margin_factor * margin_s, 0.0
+        if decode_s > _EXPENSIVE_DECODE_S:
+            spare_s, decode_s = decode_s, 2 * decode_s
+            extra_s = self.latency.predict_work(0, spare_s)
+            work_s, due_s = work_s + extra_s, due_s + extra_s
 
         route = get_route(task_indices)
         camera = route if camera is None else camera
@@ -182,7 +190,7 @@ class ServingCore(Generic[R]):
         entry = Entry(
             request, camera, row_count, decode_s, deadline_s, margin_factor, due_s, is_pipelined
         )
-        is_urgent, reserve_s = False, 0.0
+        entry.spare_s, is_urgent, reserve_s = spare_s, False, 0.0
         if priority != DEFAULT_PRIORITY or self._priorities.is_active:
             timeout_s = deadline_s - arrival_s
             is_urgent = self._priorities.record_request(priority, route, work_s, timeout_s, now_s)
@@ -195,7 +203,9 @@ class ServingCore(Generic[R]):
         lacks_reserve = is_urgent and finish_s + reserve_s > due_s
         if finish_s > due_s or (lacks_reserve and self._priorities.is_light(priority)):
             may_overtake = is_urgent or not (reserve_s or arrivals.is_heavy(route))
-            may_overtake = may_overtake and margin_factor < 1.0 and bool(batches)
+            may_overtake = may_overtake and any(
+                margin_factor < 1.0 or other.decode_s > 2 * _EXPENSIVE_DECODE_S for other in batches
+            )
             cameras = self.stable_cameras if self.reserves_second_pass else ()
             if may_overtake and plan.try_overtake(entry, start_s, cameras, reserve_s):
                 self.idle_until_s = -math.inf
@@ -214,6 +224,8 @@ class ServingCore(Generic[R]):
             if reserve_s:  # light routes must still find room before heavy ones
                 slack_s = max(slack_s, reserve_s + _SLACK_FRACTION * (finish_s - arrival_s))
         is_over_share = finish_s + slack_s > due_s and not is_urgent and arrivals.is_heavy(route)
+        if batches and not (self.is_replaying or is_urgent or self.has_backlog()):
+            reserve_s = max(reserve_s, host.guard_s * min(len(batches), _GUARDED_BATCH_COUNT))
         if is_over_share or finish_s + reserve_s > due_s:
             if is_queued and not self._priorities.has_higher_requests(priority, route):
                 self._overloading_tasks.add(task_indices)
@@ -506,12 +518,13 @@ class ServingCore(Generic[R]):
             self._wake_at_s = self._read_at_s = now_s
         # The usual wake-up latency is part of the service time. Anything longer is a stall.
         wake_s = end_s - batch.timed_from_s - duration_s
-        wake_s = wake_s if 0 < wake_s < self.host.stall_min_s / 2 else 0.0
+        wake_s = wake_s if 0 < wake_s <= self.host.stall_min_s else 0.0
         rows_s = duration_s - decode_s
         if batch.stalled_s:  # the margin covers a stall, so it must not slow the estimate too
             expected_s = min(rows_s, latency.predict_duration(batch.row_count))
             rows_s = max(rows_s - batch.stalled_s, expected_s)
-        latency.record_decoding(batch.decode_s, decode_s)
+        spare_s = sum([entry.spare_s for entry in batch.entries]) if batch.decode_s else 0.0
+        latency.record_decoding(batch.decode_s - spare_s, decode_s)
         latency.record_batch(batch.row_count, rows_s, wake_s, self._deadline_s)
 
     def get_slack(self, now_s: float) -> float:
@@ -546,10 +559,13 @@ class ServingCore(Generic[R]):
         return math.sqrt(timeout_s / self._deadline_s)
 
     def _limit_batches(self) -> None:
-        """No batch is preempted, so one may take only half of the time of an urgent request."""
+        """No batch is preempted, so one may take only half of the time of an urgent request.
+
+        Small batches cost a CPU little, and its speed varies, so it gets a quarter.
+        """
         if (timeout_s := self._priorities.get_urgent_timeout()) < math.inf:
             timeout_s -= math.sqrt(timeout_s / self._deadline_s) * self.host.margin_s
-        self._plan.limit_duration(timeout_s / 2)
+        self._plan.limit_duration(timeout_s / (2 if self._has_overhead else 4))
         self._waiting_row_count_max = 0
 
     def _compute_reserve(self, priority: int, wait_s: float, wait_max_s: float) -> float:

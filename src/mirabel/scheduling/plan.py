@@ -25,6 +25,7 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
     margin_factor: float
     due_s: float  # its deadline less its margin at admission
     is_pipelined: bool = False  # its reply waits for those of earlier requests
+    spare_s: float = 0.0  # the part of `decode_s` that only protects other requests
 
 
 class Batch(msgspec.Struct, Generic[R], gc=False):
