@@ -101,7 +101,9 @@ def _decode_file(file: _NormalizedFile, size: tuple[int, int], mode: str) -> Ima
     except ValueError as error:
         raise InputError(f"the JPEG is truncated, damaged or unsupported: {error}") from None
     raw_mode = "CMYK;I" if mode == "CMYK" else mode  # Adobe's files hold inverted values
-    return Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels.data, "raw", raw_mode)
+    image = Image.new(mode, (pixels.shape[1], pixels.shape[0]), None)  # a fill releases the GIL
+    image.frombytes(pixels.data, "raw", raw_mode)
+    return image
 
 
 def _decode_pixels(file: _NormalizedFile, decode_content: Callable[..., Array]) -> Array:

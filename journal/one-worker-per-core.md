@@ -1,0 +1,63 @@
+# One worker for each core
+
+## The problem
+
+A box ran one batch at a time, on a session with up to 8 threads, and decoded its images in turn. A study (a model's measurements,
+AMD EPYC, medians of three runs) found these on-time frames a second on four cores:
+
+| ResNet-18 in INT8 | 96 px, tensor | 96 px, 720p JPEG | 224 px, tensor | 224 px, 720p JPEG |
+| --- | --- | --- | --- | --- |
+| The runtime alone, one process for each core | 2,994 | 1,244 | 538 | 350 |
+| 0.4.0 | 1,632 | 326 | 374 | 132 |
+| mosec | 2,316 | 1,048 | 518 | 326 |
+| Each batch divided among threads; some were late | 1,778 | 551 | 396 | 222 |
+| One server for each core | 2,792 | 886 | 516 | 290 |
+| **Independent threads on one session**, without HTTP | 2,896 | 1,009 | 543 | 310 |
+
+One server for each core would need a balancer, and could not order a swap. OpenVINO gained at most 15%, compiled a version 5 to 9 times
+as slowly and changed 1.4% of the answers. A model with half the blocks gave 1.8 times the rate for about 4 points; it is not built.
+
+**Roofline.** That EPYC peaks at 415 GMAC/s a core in INT8, which is 1,246 frames/s at 96 px and 229 at 224 px; the runtime reached 67 to 76%.
+The figures below are from a 2.1 GHz Xeon guest whose other 24 vCPUs were busy. Its speed varied by half between minutes, and a row
+took up to 1.7 times as long with every core in use, so compare only within a row.
+
+## The design
+
+`ParallelPlan` gives each planned batch to the worker that is free first. With one worker the old plan runs, and decides as before.
+The event loop starts batches and sends their answers; a worker only decodes and computes. Before a swap, admission plans for a moment
+with no running batch, and batches are held once the queue has time for it.
+
+A reservation at the end of the queue was rejected for that, on paper: every urgent request that overtakes would drop it.
+A late worker counts as contention, not as a stop, since the others kept running. A 6 ms timer still shows real stops.
+
+## Each change by itself
+
+| Change | Measured |
+| --- | --- |
+| Workers, four cores, two runs: share of the runtime's rate | Tensors 80 to 89%; JPEG 53 to 60% at 96 px and 70 to 76% at 224 px. The study had 55, 70, 26 and 38% |
+| The first convolution reads four pixels as twelve channels | That layer: 2.65 to 1.20 ms at 224 px. A row in a batch of 3: 11.4 to 9.4 ms. No gain at 96 px in a batch of 8 |
+| Kernels of 128 channels and more get a zero point of -1, which selects the matrix kernel and so AMX | Such layers: 0.43 to 0.23-0.29 ms. A row: 9.4 to 8.5 ms, and 1.81 to 1.55 ms at 96 px |
+| A colour JPEG skips Pillow's parsers, and a known header is parsed once | Admission: 85 to 39 µs. Decoding to 96 px: 2.5 to 1.9 ms. Busy cores: 81 to 88% |
+| Batches of 28 ms for 15 | JPEG at 96 px: 1,100 to 1,170 frames/s; 24 ms are used |
+
+Both kernels give the same features, bit for bit. Padding the colours to four channels took 2.09 ms, and space-to-depth 1.24 ms with a further copy.
+AMX is slower for 64 channels at 224 px.
+
+## What failed
+
+- **One-row batches after a repair.** An idle worker takes a request at once, and a repair kept that rule. Each start then ran one row, which looked like
+  a slowdown and caused the next repair: 224 to 374 requests expired at once. A repair now fills its batches.
+- **Batches sized at the calibrated speed** took 50 ms with every core busy, and varied by more than the margin. They now follow the present speed.
+- One worker more than cores, workers pinned to cores, `SCHED_BATCH` and a higher niceness left the cores no busier.
+- A zero-copy RGBX image saves two releases of the GIL, but resizes 4% more slowly at 224 px. A faster resize would change the pixels.
+- The benchmark of priorities answered only 29 frames/s at 224 px because its model was in float32.
+
+RESULTS
+
+## Admission
+
+- **An overload's onset.** A delay of 7 to 14 ms after a batch counted neither as overhead nor as a stall. With 8 ms, 279 of 31,700 answers
+  were late in 40 seeds of virtual time. Counting it left 31, and a guard for each of up to two batches in line left 6, with no fewer answers.
+  With 12 ms, 690 became 119; that is an abrupt slowdown. A guard for the running batch too starved a box that is stopped periodically.
+- **Expensive images.** Others are admitted as if an image of over 20 ms took twice as long. Decoding before admission would bound any
+  error, but wastes that time in an overload.
