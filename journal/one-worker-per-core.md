@@ -52,7 +52,15 @@ AMX is slower for 64 channels at 224 px.
 - A zero-copy RGBX image saves two releases of the GIL, but resizes 4% more slowly at 224 px. A faster resize would change the pixels.
 - The benchmark of priorities answered only 29 frames/s at 224 px because its model was in float32.
 
-RESULTS
+## What remains
+
+[Performance](../docs/performance.md#resnet-18-on-several-cores) has the results. The aim of 90% of the runtime's rate is missed: the box has 65 to 89%.
+
+- **The GIL limits small JPEG frames.** On seven cores at 96 px the box answered about 930 frames/s with a full queue and 30% of the cores idle; mosec answered 1,350 to 1,520.
+  A worker takes the GIL back five times a frame, and waits about 0.3 ms each time while the event loop handles a burst of input. A switch interval of 5 ms,
+  a time slice of 1 ms and a lower priority for workers gave 760 to 920. Next: decode in processes, or in one compiled call for each batch.
+- **250 frames/s of 720p JPEG at 224 px on four cores** needs a faster machine than this one was: its runtime alone gave 241 to 268. In one run of 100 s into
+  a drift, the box refused 0.4 to 27% in each 5 s, and its trainer finished no update. `benchmarks/photographs/four_cores.toml` is that scenario.
 
 ## Admission
 
