@@ -134,6 +134,19 @@ client twice. Cython and mypyc, which keep one source, gained 2-3% on the study'
 allows for every request of a whole timeout. A shard that still reaches its limit closes an idle connection, or else
 gives up its oldest request, which counts as lost.
 
+## A third attempt
+
+Builds ran at the same time, with 35 boxes and 5,800 requests/s each, on a Xeon. The kernel had 41% of a shard's time, and the bytecode loop 15%.
+
+| Change, by itself | µs a request | Kept |
+| --- | --- | --- |
+| One loop for all replies, with no call but the handler and one clock reading (`alternatives/load_client_one_loop.patch`, against c5229682) | 34.4 to 34.0 | no |
+| A 5 ms tick for 1.5 ms | 34.0 to 30.1 | from 16 shards on 32 cores |
+
+With 250 boxes on eight cores that gave 29 µs for 39, beside other changes, and the lag's p99 rose from 4.0 to 5.7 ms.
+No compiled loop was built. The kernel's 12 µs and about 6 for scoring would remain, so it should save about 11 µs, or 4% of 32 cores at
+105,000 requests/s. A compiler or a JIT that pip installs would be a large dependency of every bus.
+
 ## Choices that protect the measurement
 
 - **No pipelining.** It would save connections, but a refusal would wait behind an earlier answer,

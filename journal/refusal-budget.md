@@ -75,11 +75,21 @@ The schedule reads only the drift flag, the offered load and the clock.
 
 | Factor for 35 s | Real perceptron boxes, 12 drifted: second commit | Real ResNet-18 boxes in INT8, one core each, `night` |
 | --- | --- | --- |
-| For comparison, 250/s | 25.2, 21.3, 25.7 | Not measured yet |
+| For comparison, 250/s | 25.2, 21.3, 25.7 | Six boxes: 74%, then 49% after 10 s and 46% after 23 s. Three boxes: 29% after 68 s |
 | 5 | 32.0, 24.7, 29.9 | Three boxes: one finished its alignment by the second round. Each then founded a private variant, and the error stayed at 72% |
-| **7 (chosen)** | 29.8 (seed 1) | Six boxes: 73%, then 47% after 26 s and 35% after 68 s |
+| **7 (chosen)** | 29.8, 22.3, 29.2 | Six boxes: 73%, then 47% after 26 s and 35% after 68 s |
 
 The ResNet-18 boxes, on a Xeon that answers about 400 frames/s a core, got 5% of it with a factor of 5. An alignment takes 1.1 s of CPU time and a step on
 labels 0.4 s, so they miss the first early round with any factor. Each ResNet-18 case ran once, with the unaugmented model and 5% labels.
 
 **Cost.** The 1.5 points now bound the mean over 350 s, not every minute: an overload that ends after 35 s costs 7.4 points, and one of three minutes 1.8.
+
+Bad answers in per cent, simulated with six of eight boxes at 450 requests/s:
+
+| Case | With the advance | Spent evenly |
+| --- | --- | --- |
+| A surge and a drift of 40 s, seeds 1 and 2 | 65.8, 63.2 | 67.0, 68.5 |
+| Of 60 s | 62.8, 58.0 | 67.7, 68.1 |
+| Of 180 s, seed 1 | 57.1 | 65.1 |
+| A drift that cannot be learned (`training.step_count_max = 1`), 60 and 180 s | **69.5, 68.8** | 68.3, 68.3 |
+| A false alarm: one overloaded box with wrong labels, 120 s | **37.1** | 34.4 |

@@ -80,3 +80,50 @@ uploads in which the leader crashes. None was lost. Shares and CPU times are mea
 
 Boxes [shed load](../docs/scheduling.md#many-boxes-on-one-machine) once the hypervisor withholds about a tenth. The flood runs in the CPU time that the
 servers leave, and its grace period ends at 20 s.
+
+## Everything but the servers
+
+**Problem.** A third of 32 cores must stay idle at 105,000 requests/s, and 200,000/s must fit. `uneven_surges`, shortened to 70 s with both surges from
+second 10, ran with 250 real boxes on eight Xeon cores. Each row is one run, in µs per answer over the surge, with under 0.1% withheld and none late.
+
+| Build | Server | Agent | Trainer | Generator | Coordinators | Runner and supervisors | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 142 | 38 | 40 | 39 | 20 | 3.4 | 8% |
+| 9fee7888, with cheaper camera statistics and pushed directives too | 118 | 25 | 34 | 30 | 16 | 2.7 | 27% |
+
+A sampler of Python stacks in every process found a flat profile. These were the exceptions.
+
+| Change | Its own gain |
+| --- | --- |
+| The launcher imports `numpy.ma`, which each agent's first `median` did as traffic started | 6% of the agents' samples |
+| A whole model's trainer no longer polls and copies frames, which only scales use | 5% of the trainers' samples |
+| A [longer tick](load-generator.md#a-third-attempt) in the generator | 4 µs |
+| A box with no drift skips an early round before it trains. It had trained, encoded, discarded the update and repeated the steps | Trainers 34.3 to 30.8 µs, both builds at once |
+
+Supervisors take 0.4 µs and the runner 2 to 3, so they were left alone. No request of the first second took over 103 ms.
+Snapshots take 11% of a trainer. Writing fewer was rejected on paper, since a starved box would then upload an older step.
+
+### Without real-time priority
+
+We expected that normal priority would give agents and coordinators more time, and cost nothing. Same workload, before those changes:
+
+| Real-time | Late, of 1.6 million | Refused | Updates in the two early rounds | Their commits, after |
+| --- | --- | --- | --- | --- |
+| **Servers and generators (kept)** | 0 | 2.5% | 83, 88 | 2.2 s, 2.0 s |
+| Generators | 1,051 | 4.1% | 85, 88 | 1.4 s, 0.8 s |
+| Neither | 1,665 | 4.8% | 87, 88 | 1.8 s, 0.6 s |
+
+Nearly all late requests came at the two commits, when every agent has work. Updates were counted either way once some CPU time was idle.
+
+### Beyond the host's capacity
+
+These ran with 250 boxes on eight cores, before the server's one-loop request path. That is the density of 1,000 on 32.
+
+| Load | On time/s | Late | Lost | Rounds |
+| --- | --- | --- | --- | --- |
+| `peak_rate`, 50,600/s | 50,200, with no idle time | 1 | 0 | One commit, of 17 updates, 13 s late |
+| `host_overload`, 75,400/s | 34,300, then 18,000 with 8% withheld | 3.7% | 3,171 | One commit, of 1 update |
+| Its last 20 s, at 50,600/s with 4 to 6% withheld | 36,500 | 0.1% | 0 | |
+| `peak_rate` with `--steal 0.25` | 23,100 | 0.4% | 0 | None |
+
+A refusal still costs the generator what an answer does, and a server about half, so shedding frees little.
