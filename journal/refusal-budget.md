@@ -73,6 +73,8 @@ A refusal is cheapest at a drift's onset, when two answers in three are wrong an
 Repaying it with no reservation at all left the third round without an update, so the box keeps a third of its allowance meanwhile.
 The schedule reads only the drift flag, the offered load and the clock.
 
+All of the following is with `serving.advance_allowance`.
+
 | Factor for 35 s | Real perceptron boxes, 12 drifted: second commit | Real ResNet-18 boxes in INT8, one core each, `night` |
 | --- | --- | --- |
 | For comparison, 250/s | 25.2, 21.3, 25.7 | Six boxes: 74%, then 49% after 10 s and 46% after 23 s. Three boxes: 29% after 68 s |
@@ -93,3 +95,6 @@ Bad answers in per cent, simulated with six of eight boxes at 450 requests/s:
 | Of 180 s, seed 1 | 57.1 | 65.1 |
 | A drift that cannot be learned (`training.step_count_max = 1`), 60 and 180 s | **69.5, 68.8** | 68.3, 68.3 |
 | A false alarm: one overloaded box with wrong labels, 120 s | **37.1** | 34.4 |
+
+An advance cannot gain in the last two cases, and it exceeds 1.5 points in a short overload. So it is off by default, and an overloaded box
+then still learns slowly: its second commit is about 30 points behind that of a box at 250/s.

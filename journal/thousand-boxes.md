@@ -126,4 +126,4 @@ These ran with 250 boxes on eight cores, before the server's one-loop request pa
 | Its last 20 s, at 50,600/s with 4 to 6% withheld | 36,500 | 0.1% | 0 | |
 | `peak_rate` with `--steal 0.25` | 23,100 | 0.4% | 0 | None |
 
-A refusal still costs the generator what an answer does, and a server about half, so shedding frees little.
+A refusal still costs the generator what an answer does, and took a server about 40 µs (derived from the first 10 s of the overload), so shedding frees little.

@@ -22,10 +22,7 @@ def set_drift(server, now_s):
 
 @functools.cache
 def simulate_surge(has_drift, rate_per_s=240, **settings):
-    arrivals, on_tick = (
-        draw_arrivals((rate_per_s, 8, 4), REPAID_AT_S),
-        set_drift if has_drift else None,
-    )
+    arrivals, on_tick = draw_arrivals((rate_per_s, 8, 4), 100), set_drift if has_drift else None
     return simulate_box(*arrivals, on_tick=on_tick, budget=BUDGET_UNITS_PER_S, **settings)
 
 
@@ -71,7 +68,7 @@ def test_reservation_for_training_refuses_at_most_7_5_points_more():
 def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fraction):
     # As on a CPU with a large model, rows cost much more than a batch's overhead.
     options = {"costs": ComputeCosts(batch_overhead_units=0.1), "on_tick": set_drift}
-    arrivals = draw_arrivals((700,), REPAID_AT_S if fraction else 60)
+    arrivals = draw_arrivals((700,), 60)
     outcomes = simulate_box(
         *arrivals, learning_refusal_fraction=fraction, is_replaying=False, **options
     )
@@ -79,19 +76,29 @@ def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fra
     assert len(outcomes.list_late_arrivals()) == 0
 
 
-def test_overloaded_box_has_compute_for_a_dozen_steps_in_the_early_rounds_of_a_drift():
-    outcomes = simulate_box(*draw_arrivals((450, 8, 4), ADVANCE_S), on_tick=set_drift)
-    assert outcomes.leftover_units_per_s * ADVANCE_S > 12 * 60  # a drift's first steps cost 60
-    assert len(outcomes.list_late_arrivals()) == 0
+def test_advance_buys_a_dozen_steps_in_the_early_rounds_and_is_repaid():
+    options = {"on_tick": set_drift, "advance_allowance": True}
+    early = simulate_box(*draw_arrivals((450, 8, 4), ADVANCE_S), **options)
+    assert early.leftover_units_per_s * ADVANCE_S > 12 * 60  # a drift's first steps cost 60
+    arrivals = draw_arrivals((450, 8, 4), REPAID_AT_S)
+    whole, greedy = simulate_box(*arrivals, **options), simulate_box(*arrivals, batching="greedy")
+    assert whole.get_refused_fraction() - greedy.get_refused_fraction() < 0.015
+    assert len(whole.list_late_arrivals()) == 0
+
+
+def test_fraction_of_zero_has_no_advance():
+    settings = {"learning_refusal_fraction": 0.0, "advance_allowance": True}
+    steady, drifting = (simulate_surge(has_drift, **settings) for has_drift in (False, True))
+    np.testing.assert_array_equal(steady.latencies_s, drifting.latencies_s)
 
 
 @pytest.mark.parametrize("alarm_s", [1, 30, 100, 10_000])
 def test_alarm_that_keeps_returning_gets_an_advance_only_once_the_last_is_repaid(alarm_s):
-    budget, duration_s = RefusalBudget(ServingSettings()), 4 * round(REPAID_AT_S)
+    budget = RefusalBudget(ServingSettings(advance_allowance=True))
     budget.debt_row_count = initial_debt = 1e6
+    duration_s, unpaid_s = 4 * round(REPAID_AT_S), 6 * ADVANCE_S  # the last may be outstanding
     for now_s in range(duration_s):
         budget.repay_debt(450, 450.0, 1.0, now_s % (alarm_s + 1) < alarm_s, is_overloaded=True)
-    unpaid_s = 6 * ADVANCE_S  # the last advance may be outstanding
     assert initial_debt - budget.debt_row_count <= 0.015 * 450 * (duration_s + unpaid_s)
 
 
@@ -109,7 +116,7 @@ def test_reservation_that_an_expensive_image_starts_stays_within_the_allowance()
     def count_answers(has_drift):
         core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0002, 0.002))
         core.has_drift, answer_count, duration_s, finish_s = has_drift, 0, 0.0, math.inf
-        for index, now_s in enumerate(np.arange(0, REPAID_AT_S, 1 / 1000).tolist()):
+        for index, now_s in enumerate(np.arange(0, 30, 1 / 1000).tolist()):
             core.plan_wait(now_s, math.inf)
             if finish_s <= now_s:
                 core.finish_batch(duration_s, now_s)
@@ -122,9 +129,8 @@ def test_reservation_that_an_expensive_image_starts_stays_within_the_allowance()
                 finish_s = now_s + duration_s
         return answer_count
 
-    steady_count = count_answers(False)
-    assert steady_count > 0.9 * 500 * REPAID_AT_S
-    assert steady_count - count_answers(True) <= 0.015 * 1000 * REPAID_AT_S
+    assert count_answers(False) > 0.9 * 500 * 30
+    assert count_answers(False) - count_answers(True) <= 0.015 * 1000 * 30
 
 
 def test_greedy_box_reserves_nothing():

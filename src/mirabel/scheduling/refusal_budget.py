@@ -13,7 +13,7 @@ _BASE_FRACTION = 0.0007  # applies while there is nothing to learn
 _RESERVING_FRACTION = 0.1  # with `reserve_training`
 _CREDIT_S = 40.0  # a box may wait until it owes the allowance of this long
 # Spent evenly, an overloaded box's allowance buys about four steps in a drift's two early rounds.
-# So those rounds get an advance, which the box then repays. See journal/refusal-budget.md.
+# `advance_allowance` gives those rounds an advance, which the box then repays.
 ADVANCE_S, _ADVANCE_FACTOR, _REPAYMENT_FACTOR = 35.0, 7.0, 1 / 3
 REPAID_AT_S = ADVANCE_S * (_ADVANCE_FACTOR - _REPAYMENT_FACTOR) / (1 - _REPAYMENT_FACTOR)
 
@@ -24,7 +24,7 @@ class RefusalBudget:
         self.may_wait = True
         self.is_learning = False
         self._learning_fraction = settings.learning_refusal_fraction
-        self._has_advance = not settings.reserve_training
+        self._has_advance = settings.advance_allowance and not settings.reserve_training
         if settings.reserve_training and self._learning_fraction:
             self._learning_fraction = max(self._learning_fraction, _RESERVING_FRACTION)
         self._advance_age_s = math.inf  # infinite until a drift meets an overload
