@@ -127,3 +127,23 @@ These ran with 250 boxes on eight cores, before the server's one-loop request pa
 | `peak_rate` with `--steal 0.25` | 23,100 | 0.4% | 0 | None |
 
 A refusal still costs the generator what an answer does, and took a server about 40 µs (derived from the first 10 s of the overload), so shedding frees little.
+
+### Overloads of 0.3.0
+
+`host_overload.toml` then peaked at 153,000 requests/s.
+
+    python benchmarks/serving/dense_host.py --scenario benchmarks/serving/host_overload.toml
+    taskset -c 0-1 python benchmarks/serving/dense_host.py --boxes 90
+
+These are three runs each of 0.3.0 on EPYC vCPUs. None was lost. **0.4.0 needed more CPU time per request:** on two slower
+vCPUs, 120 boxes were 1.9% late, and [150 answered nothing in time](bug-dense-host-collapses-sooner.md).
+
+| Boxes, vCPUs | Offered/s | On time/s, in each 10 s | Late, in the worst run |
+| --- | --- | --- | --- |
+| 1,000, 32 | 153,000 | 141,000-153,000; once **90,000**, with 17% withheld | 0.03% |
+| 90, 2 | 8,340 | 7,580-7,950 | 0.011% |
+| 120, 2 | 11,100 | 7,280-8,370 | 0.005% |
+| 150, 2 | 13,900 | 5,340-6,770 | 0.075% |
+
+`--hog-at-s 20` takes half of the cores for 2 s, which makes about 6% of those seconds' requests late with 1,000 boxes. In the second after it, 94% are
+answered on time, and then over 99%. With 65 boxes on two vCPUs, the worst of three runs had 3% late, then 87% and over 99% on time.
