@@ -9,6 +9,7 @@ import pytest
 from torch import nn
 
 from mirabel.box.serving import workers
+from mirabel.box.serving.models import ModelLoader
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
 from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
@@ -24,16 +25,22 @@ def create_backbone(spec):
 
 
 @pytest.fixture
-def server(tmp_path, monkeypatch):
+def server(tmp_path, monkeypatch, request):
     """A batch with `SLOW_IMAGES` ends only once the file `release` exists."""
     compute_batch = workers.compute_batch
 
     def compute_held_batch(loaded, requests):
-        if any(request.inputs == SLOW_IMAGES.tobytes() for request in requests):
+        if any(item.inputs == SLOW_IMAGES.tobytes() for item in requests):
             (tmp_path / "held").touch()
             wait_until((tmp_path / "release").exists)
         return compute_batch(loaded, requests)
 
+    def prepare_model(loader, model, weights):
+        return prepare_default(loader, model, weights)[0], next(worker_counts)
+
+    if hasattr(request, "param"):  # the worker count of each version, as with other runtimes
+        prepare_default, worker_counts = ModelLoader._prepare_model, iter(request.param)
+        monkeypatch.setattr(ModelLoader, "_prepare_model", prepare_model)
     monkeypatch.setattr(workers, "compute_batch", compute_held_batch)
     monkeypatch.setattr("mirabel.box.serving.models.count_available_cores", lambda: WORKER_COUNT)
     with run_server_process(tmp_path, spec=TORCH_SPEC) as process:
@@ -53,6 +60,7 @@ def test_slow_batch_delays_a_swap_and_no_other_batch(server):
     wait_until(lambda: server.shared_state.get_serving_version() == 2)
 
 
+@pytest.mark.parametrize("server", [(3, 3, 3, 1, 3, 3)], indirect=True)
 def test_concurrent_answers_are_right_and_their_versions_never_go_back(server):
     is_done, newest_versions = threading.Event(), [1]
 
