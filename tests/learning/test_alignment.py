@@ -82,6 +82,17 @@ def test_estimate_is_shortened_if_it_raises_the_confidence_only_a_little(gain, e
     assert (aligner.estimate.changes if aligner.estimate else 0.0) == pytest.approx(expected)
 
 
+def test_boxes_undo_a_variant_whose_frames_no_longer_gain_from_alignment():
+    fleet = Fleet(3)
+    fleet.run_round()
+    founded = fleet.base.weights[1][scales.RUNNING_MEAN]
+    fleet.learners[0] = VariantLearner(fleet.model, SCALES_POLICY, ComputeCosts(), 0)
+    updates = [fleet.train_box(0, create_frames(64, seed).inputs) for seed in (3, 4)]
+    assert updates[0] is None
+    expected = np.linalg.norm([founded, fleet.base.weights[1][scales.RUNNING_LOG_DEVIATION]])
+    assert inspect_update(fleet.model, updates[1]).statistics_norm == pytest.approx(expected, 0.1)
+
+
 def test_frames_are_not_learned_without_an_input_drift():
     assert Fleet(1).train_box(0, focus=ALARM._replace(drifted_cameras=())) is None
 

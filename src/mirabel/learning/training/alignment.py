@@ -62,6 +62,7 @@ class Aligner:
         self._network: scales.ScaledNetwork | None = None  # for `_stable`
         self._round_batch_count = 0
         self.has_labelled_base = False  # labels have moved the base away from the stable model
+        self._has_aligned_base = False  # a variant that only alignment has made
         self.discard_frames()
 
     def discard_frames(self) -> None:
@@ -72,7 +73,7 @@ class Aligner:
         self._changes = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
         self._confidence_gains = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
         self._round_batch_count = 0
-        self.estimate: Estimate | None = None  # `None` unless it raises the confidence
+        self.estimate: Estimate | None = None  # `None` if it has nothing to upload
 
     def start_round(self, base: Weights, is_stable: bool) -> None:
         """A box that has not held the stable model takes the published one, with these heads."""
@@ -88,6 +89,7 @@ class Aligner:
             np.array_equal(base[name], self._stable[name])
             for name in model.parameter_shapes.keys() - _STATISTIC_NAMES
         )
+        self._has_aligned_base = not (is_stable or self.has_labelled_base)
         self._network, self._round_batch_count = None, 0
 
     @property
@@ -156,11 +158,15 @@ class Aligner:
         self._changes.append(changes)
         self._confidence_gains.append(gains)
         gains, self.estimate = np.concatenate(self._confidence_gains), None
-        if gains.mean() - gains.std() / math.sqrt(len(gains)) > _CONFIDENCE_GAIN_MIN:
-            pass_count = _PASS_COUNT * len(self._changes)
-            fraction = min(max(float(gains.mean()) / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
-            changes = fraction * np.mean(self._changes, axis=0)
-            self.estimate = Estimate(changes, len(gains), pass_count)
+        gain, error = float(gains.mean()), gains.std() / math.sqrt(len(gains))
+        fraction = min(max(gain / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
+        if gain - error <= _CONFIDENCE_GAIN_MIN:
+            if not self._has_aligned_base or len(self._changes) < _DECIDING_BATCH_COUNT:
+                return
+            # Silence would keep a variant that a few early batches founded by chance.
+            fraction *= min(max((gain - _CONFIDENCE_GAIN_MIN) / (error or 1), 0), 1)
+        changes, pass_count = np.mean(self._changes, axis=0), _PASS_COUNT * len(self._changes)
+        self.estimate = Estimate(fraction * changes, len(gains), pass_count)
 
     def _decide_answers(self, weights: Weights, features: FloatArray) -> _Answers:
         model, labels, confidences = self._model, [], []
