@@ -69,6 +69,19 @@ def test_repeated_requests_need_no_parser_and_get_their_own_answers(tmp_path, mo
         assert server.shared_state.offered[0] == 140
 
 
+def test_repeated_request_still_closes_its_connection_or_pins_its_version(tmp_path):
+    plain = encode_inference(create_images(1))
+    closing = plain.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+    pinned = plain.replace(b"/infer", b"/versions/1/infer", 1)
+    with run_server_process(tmp_path) as server:
+        for client in [server.connect() for _ in range(3)]:
+            assert [client.send_request(item).status for item in (pinned, closing)] == [200, 200]
+            assert client.socket.recv(1) == b""
+        server.serve_model(2)
+        client = server.connect()
+        assert [client.send_request(item).status for item in (plain, pinned)] == [200, 404]
+
+
 def test_template_of_an_earlier_model_admits_no_request_for_a_removed_task(tmp_path):
     with run_server_process(tmp_path) as server:
         model, server.model = server.model, server.model.replace_tasks((*SPEC.tasks, SEATS))

@@ -177,7 +177,7 @@ def test_bodies_that_are_decoded_between_long_batches_are_refused_in_time(clock)
     endpoint = InferenceEndpoint(load_model(SPEC), engine, 0.15, 256)
     runner, replies = JobRunner(lambda now_s: 1.0, 1 << 20), []
     for _ in range(3):
-        route = InferenceRoute(Mock(), "doors", None, None)
+        route = InferenceRoute(Mock(text=b""), "doors", None, None)
         job = endpoint.handle_request(route, Mock(), b"", 0, 0)
         job.steps = generate_steps(clock, 100)
         runner.start_job(job, replies.append)

@@ -32,7 +32,9 @@ def count_refused_rows(body, json_bytes=None, is_compressed=False, check_name=No
     engine.core.check_arrival.side_effect = [None, "stale"] if check_name else ["stale"]
     engine.core.check_decoding.return_value = "stale"
     endpoint = InferenceEndpoint(model, engine, 600.0, 256)
-    route = InferenceRoute(Mock(is_compressed=is_compressed), "crowding", json_bytes, None)
+    route = InferenceRoute(
+        Mock(is_compressed=is_compressed, text=b""), "crowding", json_bytes, None
+    )
     connection, now_s = Mock(**{"watch_reply.return_value": False}), time.monotonic()
     job = endpoint.handle_request(route, connection, body, now_s, now_s)
     if check_name:

@@ -70,7 +70,7 @@ class RequestHead:
     expects_continue: bool
     is_compressed: bool
     body_bytes_max: int = 0
-    text: bytes = b""  # the head's bytes, if its request is not chunked and keeps alive
+    text: bytes = b""
 
     def check_body_size(self, byte_count: int) -> None:
         if byte_count > self.body_bytes_max:
@@ -203,8 +203,7 @@ class HeadCache(Generic[H]):
         head = _parse_head(data)
         entry = (head, self._route(head))
         head.check_body_size(head.body_bytes or 0)
-        if head.body_bytes is not None and head.keep_alive:
-            head.text = data
+        head.text = data
         if len(self.entries) >= _HEAD_CACHE_COUNT_MAX:
             self.entries.clear()
         self.entries[data] = entry

@@ -13,14 +13,13 @@ from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
 from mirabel.box.serving.inputs import JSON_STEP_BYTES
-from mirabel.box.serving.intake import TemplateTable
 from mirabel.box.serving.jobs import Job, Reply, Steps
 from mirabel.box.serving.outputs import ALL_TASKS, Layout
 from mirabel.box.serving.protocol import (
     Request,
     RequestDecoder,
     RequestKind,
-    RequestTemplate,
+    TemplateTable,
     parse_request,
 )
 from mirabel.box.serving.refusals import REFUSAL_REPLIES
@@ -33,7 +32,6 @@ from mirabel.learning.variants.cameras import NAMED_CAMERA_COUNT_MAX
 from mirabel.scheduling.arrivals import get_route
 from mirabel.scheduling.settings import DEFAULT_PRIORITY, TaskServingSettings
 
-_TEMPLATE_COUNT_MAX = 16  # for each head; a template names one camera
 _CAMERA_LIMIT_REPLY = HttpError(
     400,
     f"parameters.camera is a new name, but {NAMED_CAMERA_COUNT_MAX} other cameras, the limit, have "
@@ -48,8 +46,6 @@ class InferenceRoute(msgspec.Struct):
     model_name: str
     json_bytes: int | None
     version: str | None
-    decoder: RequestDecoder | None = None  # of the model that `templates` are valid for
-    templates: list[RequestTemplate] = []  # of its last requests with a binary tensor, newest first
 
 
 # The last item is `arrival_s`.
@@ -67,7 +63,8 @@ class InferenceEndpoint:
     ) -> None:
         self._model = model
         self._engine = engine
-        self.templates = TemplateTable()
+        # `Intake` matches the first. The second has requests that need their connection or route.
+        self.templates, self._other_templates = TemplateTable(), TemplateTable()
         self._defaults = TaskDefaults(task_settings or {}, deadline_s)
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
@@ -115,24 +112,20 @@ class InferenceEndpoint:
         arrival_s: float,
         now_s: float,
     ) -> Reply | Job:
-        engine, decoder = self._engine, route.decoder
-        if decoder is None or engine.loaded is None or decoder.model is not engine.loaded.model:
-            names = (*self._model.spec.task_names, ALL_TASKS)
-            if not engine.loaded and route.model_name not in names:
-                # The version that it waits for may add the task.
-                engine.count_refusal("no_model", (), 1)
-                return self._create_refusal("no_model", connection, arrival_s, ())
-            decoder = self._get_decoder(route.model_name)
-            if decoder is not route.decoder:
-                route.decoder, route.templates = decoder, []
+        engine, table = self._engine, self._select_table(route)
+        if not engine.loaded and route.model_name not in (*self._model.spec.task_names, ALL_TASKS):
+            engine.count_refusal("no_model", (), 1)  # the awaited version may add the task
+            return self._create_refusal("no_model", connection, arrival_s, ())
+        decoder = self._get_decoder(route.model_name)
         reason = engine.check_arrival(decoder.task_indices, arrival_s, now_s)
-        for template in route.templates:
-            if match := template.match_body(body):
-                if route.head.text and route.version is None:
-                    self.templates.add_template(decoder.model, route.head.text, template)
-                if reason:
-                    return self._refuse(reason, connection, arrival_s, template.kind.layout)
-                return self._submit(route, connection, template.kind, match, arrival_s, now_s)
+        templates = table.by_size.get(len(route.head.text) + len(body))
+        if templates and table.model is decoder.model:
+            data = route.head.text + body
+            for template in templates:
+                if match := template.match_body(data):
+                    if reason:
+                        return self._refuse(reason, connection, arrival_s, template.kind.layout)
+                    return self._submit(route, connection, template.kind, match, arrival_s, now_s)
         if reason:
             return self._refuse_undecoded(reason, (route, connection, decoder, body, arrival_s))
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
@@ -140,6 +133,10 @@ class InferenceEndpoint:
         check_deadline = functools.partial(self._check_arrival, undecoded)
         check_expiry = functools.partial(self._check_decoding, undecoded)
         return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
+
+    def _select_table(self, route: InferenceRoute) -> TemplateTable:
+        is_plain = route.head.keep_alive and route.head.body_bytes is not None
+        return self.templates if is_plain and route.version is None else self._other_templates
 
     def _get_decoder(self, model_name: str) -> RequestDecoder:
         model, decoder = self.get_model(), self._decoders.get(model_name)
@@ -229,11 +226,13 @@ class InferenceEndpoint:
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
         kind = self._describe_request(request, layout)
-        is_plain = images is None and not route.head.is_compressed and decoder is route.decoder
+        is_plain = (
+            images is None and not route.head.is_compressed and decoder.model is self.get_model()
+        )
         if is_plain and json_bytes < len(body) <= 8 * JSON_STEP_BYTES:
-            text = bytes(body[:json_bytes])
-            if template := decoder.create_template(kind, request, text, len(body)):
-                route.templates = [template, *route.templates[: _TEMPLATE_COUNT_MAX - 1]]
+            text, size = route.head.text + body[:json_bytes], len(route.head.text) + len(body)
+            if template := decoder.create_template(kind, request, text, size):
+                self._select_table(route).add_template(decoder.model, template)
         content, now_s = (request.id or "", inputs), time.monotonic()
         return self._submit(route, connection, kind, content, arrival_s, now_s, images)
 

@@ -12,32 +12,10 @@ from mirabel.box.serving.answers import Exchange
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, TIMESPEC, exclude_fin
 from mirabel.box.serving.connection import MASK_AGE_MAX_S, READ_BYTES, READY_MASK, ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
-from mirabel.box.serving.protocol import RequestTemplate
+from mirabel.box.serving.protocol import TemplateTable
 from mirabel.box.serving.refusals import REFUSAL_REPLIES
-from mirabel.learning.model.model import Model
 
 _REQUEST_COUNT_MAX = 64  # between two checks of the event loop's time slice
-_TEMPLATE_COUNT_MAX, _SAME_SIZE_COUNT_MAX = 256, 32
-
-
-class TemplateTable:
-    """The templates of whole HTTP requests, by their size."""
-
-    def __init__(self) -> None:
-        self.model: Model | None = None  # for which they are valid
-        self.by_size: dict[int, list[RequestTemplate]] = {}
-        self._keys: set[tuple[bytes, bytes, bytes, int]] = set()
-
-    def add_template(self, model: Model, head: bytes, template: RequestTemplate) -> None:
-        """`template` is that of the body after `head`."""
-        key = (head, template.prefix, template.suffix, size := len(head) + template.body_bytes)
-        if size >= READ_BYTES or (model is self.model and key in self._keys):
-            return
-        is_full = len(self.by_size.get(size, ())) >= _SAME_SIZE_COUNT_MAX
-        if is_full or len(self._keys) >= _TEMPLATE_COUNT_MAX or model is not self.model:
-            self.model, self.by_size, self._keys = model, {}, set()
-        self._keys.add(key)
-        self.by_size.setdefault(size, []).append(template.prepend_head(head))
 
 
 class Intake:
@@ -67,7 +45,7 @@ class Intake:
                 break  # the connection's own read meets it again, or the end of its input
             events.popleft()
             match = None
-            for template in templates.get(len(data), ()):
+            for template in templates.get(len(data), ()) if len(data) < READ_BYTES else ():
                 if match := template.match_body(data):
                     break
             if match and ancillary:

@@ -35,6 +35,7 @@ _CameraName = Annotated[
 ]
 
 _LAYOUT_COUNT_MAX = 256
+_TEMPLATE_COUNT_MAX, _SAME_SIZE_COUNT_MAX = 256, 64  # a template names one route and one camera
 _CAMERA_RECORD_INTERVAL_S = 0.25  # the resolution of the time of a camera's last request
 _NULL = msgspec.Raw(b"null")
 
@@ -149,20 +150,13 @@ class RequestTemplate(msgspec.Struct, gc=False):
     """A valid request with a binary tensor. A client's next one differs only in its id and rows."""
 
     kind: RequestKind
-    prefix: bytes  # the JSON before the id, or all of it
+    prefix: bytes  # the text before the id, or all of it
     suffix: bytes
     id_start: int
     id_end: int
     json_bytes: int
     body_bytes: int
     float_dtype: np.dtype[Any] | None  # None if any bytes are valid rows
-
-    def prepend_head(self, head: bytes) -> "RequestTemplate":
-        """Return a template that matches the whole HTTP request in place of its body."""
-        offsets = (self.id_start, self.id_end, self.json_bytes, self.body_bytes)
-        id_start, id_end, json_bytes, body_bytes = (len(head) + offset for offset in offsets)
-        arguments = (self.suffix, id_start, id_end, json_bytes, body_bytes, self.float_dtype)
-        return RequestTemplate(self.kind, head + self.prefix, *arguments)
 
     def match_body(self, body: Body) -> tuple[str, Body] | None:
         """Return the id and the rows, or None unless `body` is such a request, and is valid."""
@@ -179,6 +173,20 @@ class RequestTemplate(msgspec.Struct, gc=False):
             return _decode_id(id_text) if id_text else "", inputs
         except (ValueError, HttpError):
             return None
+
+
+class TemplateTable:
+    """The templates of the latest requests, with their HTTP heads, by their size."""
+
+    def __init__(self) -> None:
+        self.model: Model | None = None  # for which they are valid
+        self.by_size: dict[int, list[RequestTemplate]] = {}
+
+    def add_template(self, model: Model, template: RequestTemplate) -> None:
+        if model is not self.model or sum(map(len, self.by_size.values())) >= _TEMPLATE_COUNT_MAX:
+            self.model, self.by_size = model, {}
+        templates = self.by_size.get(template.body_bytes, [])
+        self.by_size[template.body_bytes] = [template, *templates[: _SAME_SIZE_COUNT_MAX - 1]]
 
 
 class RequestDecoder:
@@ -216,7 +224,7 @@ class RequestDecoder:
     def create_template(
         self, kind: RequestKind, request: Request, text: bytes, size: int
     ) -> RequestTemplate | None:
-        """`text` is the JSON of a body of `size` bytes. Return None if the id cannot be located."""
+        """Of `size` bytes, `text` precedes the rows. Return None if the id cannot be located."""
         token = b"" if request.id is None else b'"%b"' % request.id.encode()
         start = text.rfind(token)
         if len(text) > JSON_STEP_BYTES or b"\\" in text or (token and text.find(token) != start):
