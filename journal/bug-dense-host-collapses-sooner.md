@@ -1,4 +1,4 @@
-# An overloaded host of many boxes collapses at a lower load than with 0.3.0 (open)
+# An overloaded host of many boxes collapses at a lower load than with 0.3.0
 
 **Found by** a rerun of `taskset -c 0-1 python benchmarks/serving/dense_host.py --boxes N`.
 
@@ -18,6 +18,7 @@ connection. With 62 boxes, a request takes a server 202 to 212 µs against 176 t
 [record of refused ids](label-tokens.md) took 7% of the servers' time, the
 [check for a FIN](bug-request-dated-by-fin.md) 4%, and durable labels 3%.
 
-**Not fixed.** Each of those corrects a wrong label, a wrong arrival time or a loss, so they stay. No other fix has been tried.
+**Fix.** Label tokens removed the record, and [one loop](serving-common-path.md#beyond-the-peak) made answers and refusals cheaper. With 150 boxes on two
+Xeon vCPUs, 10,000 of 13,900 requests a second were then on time and 0.008% late, against 3,800 and 0.56% with 0.4.0 (one run each). 0.3.0 was not run again.
 
 **Test.** None, since the threshold depends on the host.

@@ -77,7 +77,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
 - [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
 - [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
-- [An overloaded host of many boxes collapses at a lower load than with 0.3.0 (open)](bug-dense-host-collapses-sooner.md)
+- [An overloaded host of many boxes collapses at a lower load than with 0.3.0](bug-dense-host-collapses-sooner.md)
 - [A slow download started again at each version](bug-download-restarts.md)
 - [A request that was refused before its decoding counted as one row (partly open)](bug-early-refusal-counts-one-row.md)
 - [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)

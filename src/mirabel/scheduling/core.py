@@ -13,14 +13,13 @@ With several workers, the caller starts every batch that it can, and names each 
 A device that works by itself is replayed: it runs in the time of the receive timestamps, so it
 needs no wake-up to start a batch. Before each `submit`, the caller then also finishes and starts
 the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`. It may skip that
-for an arrival before `idle_until_s`. `submit_rows` and `replay_batch` make the same decisions in
-the usual case, with a fraction of the code.
+for an arrival before `idle_until_s`. `ReplayCore` has shortcuts for that loop.
 """
 
 import copy
 import math
-from collections.abc import Callable, Sequence
-from typing import Any, Generic, Literal
+from collections.abc import Callable
+from typing import Generic, Literal
 
 from mirabel.scheduling.arrivals import Arrivals, get_route
 from mirabel.scheduling.host import HostModel
@@ -37,10 +36,10 @@ _UPDATE_INTERVAL_S = 0.2
 # A box that delays its reads waits for this many rows too, for up to this long.
 _QUIET_ROW_COUNT, _QUIET_UPDATE_INTERVAL_S = 12, 0.6
 _PROBE_INTERVAL_S = 0.1
-_ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
+ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
 # the second, so that batches stay large and other routes find room.
-_SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
+SLACK_FRACTION, OVERLOAD_SLACK_FRACTION = 0.25, 0.7
 # Without a replay, delays add up. Every route leaves a guard for up to so many batches in line.
 _GUARDED_BATCH_COUNT = 2
 # Other requests stay on time if decoding takes twice its prediction. The margin covers this much.
@@ -219,10 +218,10 @@ class ServingCore(Generic[R]):
         if time_s < self._reserved_until_s:
             slack_s = math.inf
         elif is_queued:
-            fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
+            fraction = OVERLOAD_SLACK_FRACTION if self._is_overloaded else SLACK_FRACTION
             slack_s = fraction * (finish_s - arrival_s - work_s)
             if reserve_s:  # light routes must still find room before heavy ones
-                slack_s = max(slack_s, reserve_s + _SLACK_FRACTION * (finish_s - arrival_s))
+                slack_s = max(slack_s, reserve_s + SLACK_FRACTION * (finish_s - arrival_s))
         is_over_share = finish_s + slack_s > due_s and not is_urgent and arrivals.is_heavy(route)
         if batches and not (self.is_replaying or is_urgent or self.has_backlog()):
             reserve_s = max(reserve_s, host.guard_s * min(len(batches), _GUARDED_BATCH_COUNT))
@@ -244,65 +243,6 @@ class ServingCore(Generic[R]):
         arrivals.admitted_s[route] += work_s
         arrivals.admitted_row_count += row_count
         return None
-
-    def submit_rows(self, requests: Sequence[Any], index: int, now_s: float) -> int:
-        """Admit `requests[index:]` up to the first that needs `submit`, and return its index.
-
-        This is a replay's usual case, for the requests of a wake-up: each joins the only waiting
-        batch, with slack, before that starts. A request has `arrival_s`, `deadline_s`, `camera` and
-        `route`, which is None unless it is one row with no decoding, timeout or priority.
-        """
-        host, arrivals, batches = self.host, self._arrivals, self._plan.batches
-        batch = batches[0] if batches else Batch([])
-        if (
-            not self.is_replaying
-            or len(batches) > 1
-            or self._offered_at_s < self._reserved_until_s
-            or (host.is_stopping or self._priorities.is_active or self._needs_probe)
-            or (batch.is_closed or batch.decode_s)
-            or (self.reserves_second_pass and self.stable_cameras)
-        ):
-            return index
-        row_s, free_at_s, running = self.latency.row_s, self._free_at_s, self._running
-        fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
-        first_index, checked_before_s = index, now_s - self.unchecked_age_s
-        if now_s - self._read_at_s > host.stall_min_s:  # an older request shows a stall
-            checked_before_s = max(checked_before_s, now_s - host.stall_min_s)
-        for request in requests[index : index + self._plan.full_row_count - batch.row_count]:
-            arrival_s, margin_s = request.arrival_s, host.margin_s
-            if request.route is None or arrival_s < checked_before_s:
-                break
-            is_due = batches and arrival_s >= self.idle_until_s and not running
-            if is_due and self._get_start_time(now_s) < arrival_s:
-                break
-            if self._target_s and (delay_s := arrivals.estimate_client_delay(arrival_s)) > margin_s:
-                margin_s = delay_s
-            time_s = arrival_s if arrival_s > self._offered_at_s else self._offered_at_s
-            wait_s = self.latency.overhead_s + row_s * batch.row_count
-            wait_s += (free_at_s if free_at_s > time_s else time_s) - arrival_s
-            finish_s, due_s = arrival_s + wait_s + row_s, request.deadline_s - margin_s
-            if finish_s > batch.due_s or finish_s + fraction * wait_s > due_s or now_s > due_s:
-                break
-            if batches or running:
-                self._overlapped_at_s = time_s
-            if not batches:
-                self._planned_at_s = time_s
-                batches.append(batch)
-            if due_s < batch.due_s:
-                batch.due_s, self.idle_until_s = due_s, -math.inf
-            elif batch.row_count < self._waiting_row_count_max:
-                self.idle_until_s -= row_s
-            else:
-                self.idle_until_s = -math.inf
-            entry = Entry(request, request.camera, 1, 0.0, request.deadline_s, 1.0, due_s)
-            batch.entries.append(entry)
-            batch.row_count += 1
-            arrivals.admitted_s[request.route] += row_s
-            self._offered_at_s = time_s
-            index += 1
-        arrivals.offered_row_count += index - first_index
-        arrivals.admitted_row_count += index - first_index
-        return index
 
     def reserve_device(self, duration_s: float, now_s: float) -> None:
         """Plan a batch with `is_reservation` after the admitted requests, unless one is planned.
@@ -474,29 +414,6 @@ class ServingCore(Generic[R]):
             self._free_at_s = batch.end_s
         return batch
 
-    def replay_batch(
-        self, now_s: float, until_s: float, get_duration: Callable[[int], float]
-    ) -> Batch[R] | None:
-        """Do `start_batch` and `finish_batch` at once, in a replay's usual case; else do nothing.
-
-        That is the only batch, which has ended by `now_s`, on time, and took as long as predicted.
-        """
-        batches, latency = self._plan.batches, self.latency
-        if len(batches) != 1 or self._running or self.stable_cameras or batches[0].decode_s:
-            return None
-        batch, start_s = batches[0], self._get_start_time(now_s)
-        duration_s = latency.overhead_s + latency.row_s * batch.row_count
-        if start_s >= until_s or not now_s >= (end_s := start_s + duration_s) <= batch.due_s:
-            return None
-        if not -_ROUNDING_S < get_duration(batch.row_count) - duration_s < _ROUNDING_S:
-            return None
-        self._record_wait(start_s)
-        batch.start_s, batch.end_s, self._free_at_s = start_s, end_s, end_s
-        self.idle_until_s, self._needs_probe = -math.inf, False
-        self._overloading_tasks.clear()
-        latency.confirm_estimates()
-        return batches.pop()
-
     def finish_batch(
         self, duration_s: float, now_s: float, decode_s: float = 0.0, batch: Batch[R] | None = None
     ) -> None:
@@ -604,7 +521,7 @@ class ServingCore(Generic[R]):
         # A replay sees each arrival in time, and so needs room only for the next one.
         latest_s -= self.latency.predict_duration(first.row_count + 1, first.decode_s)
         if self.is_replaying:
-            self.idle_until_s = latest_s - _ROUNDING_S
+            self.idle_until_s = latest_s - ROUNDING_S
             self._waiting_row_count_max = 0 if first.decode_s else self._plan.full_row_count - 1
             return latest_s if latest_s > earliest_s else earliest_s
         wait_s = (latest_s - now_s) / (1.0 + self.utilization)

@@ -29,7 +29,7 @@ class Exchange(Inference, gc=False):
     reply_index: int
     id: str
     kind: RequestKind
-    route: int | None  # as in `ServingCore.submit_rows`
+    route: int | None  # as in `ReplayCore.submit_requests`
     content: bytes | None = None
 
 

@@ -226,9 +226,8 @@ class InferenceEndpoint:
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
         kind = self._describe_request(request, layout)
-        is_plain = (
-            images is None and not route.head.is_compressed and decoder.model is self.get_model()
-        )
+        is_current = decoder.model is self.get_model()
+        is_plain = images is None and not route.head.is_compressed and is_current
         if is_plain and json_bytes < len(body) <= 8 * JSON_STEP_BYTES:
             text, size = route.head.text + body[:json_bytes], len(route.head.text) + len(body)
             if template := decoder.create_template(kind, request, text, size):

@@ -134,7 +134,7 @@ class RequestKind(msgspec.Struct, gc=False):
     timeout_s: float
     camera_name: str
     priority: int = DEFAULT_PRIORITY
-    route: int | None = None  # as in `ServingCore.submit_rows`
+    route: int | None = None  # as in `ReplayCore.submit_requests`
     camera: int = 0  # its index, once `record_camera` has succeeded
     recorded_until_s: float = -math.inf  # a later request must call that
 
