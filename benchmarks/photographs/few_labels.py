@@ -39,6 +39,8 @@ def train_box(base, seed, frames=None, examples=None):
         learner.add_frames(frames)
     else:
         learner.add_examples(examples, 1.0)
+        # With no variant, a box's first labels wait for the next round.
+        learner.start_round(base.weights[variant], base.version, variant)
     while step := learner.plan_step(1.0):
         learner.run_step(step)
     return learner.build_update()

@@ -48,6 +48,24 @@ def test_surging_boxes_keep_their_share_although_quiet_ones_wait_longer():
     assert share == pytest.approx(0.3 * 3000 / (0.3 * 3000 + 0.7 * 240), abs=0.03)
 
 
+@pytest.mark.parametrize("change", ["label", "group", "counted"])
+def test_labels_that_never_count_are_retried_in_every_seventh_round_until_a_change(change):
+    invitation, guidance, rounds = Invitation(120.0, random.random), create_guidance(None), []
+    invitation.observe_labels((1,), guidance, 0.0)
+    for number in range(1, 31):
+        invitation.start_round(number)
+        invitation.review_candidacy(GROUP, True, guidance, 0.0)
+        if invitation.is_invited:
+            invitation.submit_update(b"")
+            rounds.append(number)
+    assert rounds == [*range(1, 9), 14, 21, 28]
+    if change == "counted":
+        invitation.record_counted()
+    invitation.observe_labels((1 + (change == "label"),), guidance, 1.0)
+    invitation.review_candidacy(GROUP + 2 * (change == "group"), True, guidance, 0.0)
+    assert invitation.is_invited
+
+
 @pytest.fixture
 def selector():
     return VariantSelector(1)

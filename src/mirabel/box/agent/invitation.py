@@ -14,6 +14,9 @@ _RATE_WINDOW_PERIODS = 1 / 6
 _KEPT_WEIGHT_FRACTION = 0.1
 # A probability changes only by more than this factor, so that little training is abandoned.
 _CHANGE_FACTOR_MIN = 1.5
+# Labels that this many updates held in vain are retried only in rounds whose number is a multiple
+# of the interval, in which all such boxes meet. It is odd, since late labels take even rounds.
+_ATTEMPT_COUNT_MAX, _RETRY_INTERVAL = 8, 7
 
 
 class Invitation:
@@ -28,18 +31,28 @@ class Invitation:
         self._score = self._label_count = 0.0  # of the labels that no counted update has used up
         self._submitted = (0.0, 0.0)  # those two, in the stored update
         self._has_waited = False  # since its last counted update
+        self._attempt_count = 0  # of updates with labels, since one counted or anything changed
+        self._is_backing_off = False
+        self._group: int | None = None
         self.candidacy: Candidacy | None = None
 
     @property
     def is_invited(self) -> bool:
+        is_waiting = self._is_backing_off and self._attempt_count > 0
+        return self._is_drawn and not is_waiting
+
+    @property
+    def _is_drawn(self) -> bool:
         return self.candidacy is None or self._draw < self.candidacy.probability
 
     @property
     def is_sampled(self) -> bool:
         return self.candidacy is not None and self.candidacy.probability < 1
 
-    def start_round(self) -> None:
-        if not self.is_invited:
+    def start_round(self, round_number: int = 0) -> None:
+        is_stalled = self._attempt_count >= _ATTEMPT_COUNT_MAX
+        self._is_backing_off = is_stalled and round_number % _RETRY_INTERVAL > 0
+        if not self._is_drawn:
             self._has_waited = True
             self._score *= _KEPT_WEIGHT_FRACTION
             self._label_count *= _KEPT_WEIGHT_FRACTION
@@ -54,6 +67,7 @@ class Invitation:
         score = sum(count * weight / fraction for count, weight, fraction in terms if fraction)
         self._score += score
         self._label_count += sum(added)
+        self._attempt_count *= not any(added)
         self._score_per_s *= math.exp((time_s - now_s) / self._rate_window_s)
         self._score_per_s += score / self._rate_window_s
 
@@ -62,6 +76,7 @@ class Invitation:
     ) -> None:
         """`group` is `None` if the box has nothing to train on."""
         previous, self.candidacy = self.candidacy, None
+        self._attempt_count, self._group = self._attempt_count * (group == self._group), group
         if group is None:
             return
         expected = self._score + self._score_per_s * max(remaining_s, 0.0) if has_labels else 0.0
@@ -72,14 +87,16 @@ class Invitation:
             probability = probability if high > _CHANGE_FACTOR_MIN * low else previous.probability
         self.candidacy = Candidacy(group, weight, probability)
 
-    def submit_update(self, payload: Bytes) -> Bytes:
+    def submit_update(self, payload: Bytes, has_labels: bool = True) -> Bytes:
         """Return the round's update, with the probability and the counts that set its weight."""
         self._submitted = (self._score, self._label_count)
+        self._attempt_count += has_labels
         probability = self.candidacy.probability if self.candidacy else 1.0
         if probability == 1 and not self._has_waited:
             return payload
         record = read_record(payload)
-        share = self._label_count / max(sum(record.example_counts), 1) if self._has_waited else 1
+        is_reduced = self._has_waited and not record.is_pooled  # whose counts divide its step
+        share = self._label_count / max(sum(record.example_counts), 1) if is_reduced else 1
         counts = {
             name: tuple(min(max(round(share * count), 1), count) for count in getattr(record, name))
             for name in ("example_counts", "wrong_counts")
@@ -90,3 +107,4 @@ class Invitation:
         self._score = max(self._score - self._submitted[0], 0.0)
         self._label_count = max(self._label_count - self._submitted[1], 0.0)
         self._submitted, self._has_waited = (0.0, 0.0), False
+        self._attempt_count = 0

@@ -39,7 +39,7 @@ _REASONS = {
     "round_closed": "the round closed while the box was down",
     "canary": "it serves a canary, which is never trained",
     "nothing_new": "it had nothing new to teach, so it saved the bytes",
-    "not_invited": "it was not in this round's cohort, so it keeps its labels for a later one",
+    "not_invited": "it was not in this round's cohort, or is waiting to retry rejected labels",
     "early_round": "the round ended early for a drift, and only boxes with a drift upload then",
     "byte_budget": "its byte budget did not cover the upload",
     "unfinished": _UNFINISHED,

@@ -33,7 +33,7 @@ _DRIFT_PRIORITY = 3.0
 # More new examples than this share the extra epochs, so that a round's steps last until its end.
 _DRIFT_EXAMPLE_COUNT = 40
 # In a drift of the inputs, fewer labelled frames give worse statistics than alignment does.
-_STATISTICS_FRAME_COUNT_MIN = 32
+_STATISTICS_FRAME_COUNT_MIN = 64
 # With no alignment, so few help only a model that errs this often; the alarm may be false.
 _STATISTICS_ERROR_RATE_MIN = 0.3
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes

@@ -19,7 +19,7 @@ from mirabel.learning.training.scale_optimizer import compute_head_rates
 
 STEP_FRAME_COUNT = 4
 # The sum over `n` labels is multiplied by `_RATE / (n + PRIOR_LABEL_COUNT)`.
-_RATE = 34.0
+_RATE = 24.0
 PRIOR_LABEL_COUNT = 120
 # Steps that agree would overshoot. Together they do at most this multiple of what each would alone.
 _CORRECTION_MAX = 1.0

@@ -1,0 +1,63 @@
+# Labels that are spread thinly
+
+All measurements are a model's, with ResNet-18 on a shared Xeon virtual machine. They are single runs, in which about half a point is noise.
+
+## The problem
+
+A fleet gets a few hundred labels a day, so most labelled buses have one. One label on each of three boxes was committed, and gave no gain.
+Such a box took one step of Adam, which has the same length for a right and a wrong answer. To be harmless it was shrunk 160 times,
+and the coordinators then *averaged* those steps, by weights that mostly counted unlabelled frames. Two hundred labels moved the model no further than one.
+
+## Options
+
+We took the variant that alignment gives, the gradient of each of 200 labelled frames, and 600 test frames, in bfloat16.
+The errors are means over night, moiré, JPEG, fence, deep night and infrared.
+
+| One step from the 200 gradients | Wrong, % |
+| --- | --- |
+| None | 31.9 |
+| Sign of the mean, at the best of three rates | 30.1 |
+| Mean of clipped gradients, with a fixed length of 0.1 or 0.25 | 30.7, 38.0 |
+| The same, with the length that changes a frame's loss by 0.3 | 29.0 |
+| That, with each layer divided by the root of its gradient's energy, or by the energy | 29.3, 30.1 |
+| That, decorrelated by the gradients' Gram matrix | 28.7 |
+| **Each box scales its own step to lower its own loss by its squared error; the steps are added** | 29.1 |
+| Two such steps on the same labels | 28.6 |
+| For comparison: 25 steps of Adam on one machine | 28.6 |
+
+We expected the preconditioner to matter. The length did: the length that was best for moiré took night from 24% to 48%.
+A length in units of the loss needs no tuning for a drift, and a box can compute it from one frame. A label's squared error is capped at 1; uncapped and unclipped, the best of three rates gave 51%.
+
+- The Gram matrix gains 0.4, and needs a 4 kB sketch of each update and negative weights.
+- A second step gains 0.5. But two steps that share most of their boxes differ by little more than the other boxes' gradients, which the rule of three boxes forbids.
+
+## The design
+
+A box with under 32 labelled frames runs each once, in batches of four, from the round's base. With `n` labels it sends the sum of those steps times `34 / (n + 120)`.
+That is a valid update by itself, so any average of such updates is safe. The close replaces each box's `n` by the total.
+So the step grows with the labels until their noise has averaged out, and it hardly depends on who holds them.
+
+- A norm is clipped by the 90th percentile. The median single label was answered correctly, and has almost no step.
+- Steps that all agree would overshoot, so the sum corrects at most what each step would alone. A limit of 0.35 left a small test network at 45% wrong, from 46%.
+- Labels wait while alignment founds the variant, since their gradient is valid only for the statistics that it was computed with.
+- An alarmed box's first labels wait one round, so that one or two frames do not found a variant just before many arrive.
+
+**Where training alone is better.** Night, moiré, JPEG and fence, in INT8, from 30.2% with no label:
+
+| Boxes × frames | 3 × 16 | 3 × 32 | 6 × 32 | 3 × 63 or 67 | 200 × 1 | 10 × 1, for 20 rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pooled | 28.9 | 28.5 | 28.5 | 28.7 | 28.2 | 28.8 |
+| Many steps with batch statistics, averaged | 30.3 | 29.0 | 25.0 | 27.1 | | |
+
+So the limit fell from 64 frames to 32. The 25.0 surprised us, since it gains more than the 25 steps on one machine. New statistics alone explain 0.4 of it.
+The average of several overfitted models probably explains the rest, which one gradient cannot imitate.
+
+## Not built: a fleet-wide verdict
+
+Pooled label counts could compare a variant with the stable model. But alignment's worst loss was 2.4 points. If the two models differ on 15% of the labels, a paired test
+needs about 1,000 labels to show that, and 200 already train the variant past the stable model.
+
+## Retries
+
+Labels wait on their box until three boxes make a step, so a lone label was uploaded in every round. After eight attempts with no new label, a box now retries in every seventh round.
+The round's number decides, so that waiting boxes meet.
