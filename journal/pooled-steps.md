@@ -33,7 +33,7 @@ A length in units of the loss needs no tuning for a drift, and a box can compute
 
 ## The design
 
-A box with under 32 labelled frames runs each once, in batches of four, from the round's base. With `n` labels it sends the sum of those steps times `34 / (n + 120)`.
+A box with under 64 labelled frames runs each once, in batches of four, from the round's base. With `n` labels it sends the sum of those steps times `24 / (n + 120)`.
 That is a valid update by itself, so any average of such updates is safe. The close replaces each box's `n` by the total.
 So the step grows with the labels until their noise has averaged out, and it hardly depends on who holds them.
 
@@ -49,8 +49,12 @@ So the step grows with the labels until their noise has averaged out, and it har
 | Pooled | 28.9 | 28.5 | 28.5 | 28.7 | 28.2 | 28.8 |
 | Many steps with batch statistics, averaged | 30.3 | 29.0 | 25.0 | 27.1 | | |
 
-So the limit fell from 64 frames to 32. The 25.0 surprised us, since it gains more than the 25 steps on one machine. New statistics alone explain 0.4 of it.
-The average of several overfitted models probably explains the rest, which one gradient cannot imitate.
+The 25.0 surprised us, since it gains more than the 25 steps on one machine. New statistics alone explain 0.4 of it.
+So we lowered the limit from 64 frames to 32, and then raised it again: on drifts that we had not tuned on, three boxes that trained alone on 33 frames each
+took tilt from 22.6% to 34.7%, and dead pixels from 27.5% to 34.5% (with 8 epochs in place of 36; with 67 frames that change made no difference). Six boxes lost 2 to 3 points there.
+The cause was not found. A box cannot know how many others will train, so it takes the safe step.
+
+The table's rate was 34. That lost 2.1 points on motion, another drift that we had not tuned on, so it is now 24, at a cost of about 0.4 on the tuning drifts.
 
 ## Not built: a fleet-wide verdict
 

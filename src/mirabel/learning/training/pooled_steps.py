@@ -1,6 +1,6 @@
 """Labels that are too few to train on alone. Their steps are added up, and not averaged.
 
-Every step starts from the round's base, so the sum is the same however the labels are spread over
+Every step starts from the round's base, so the sum hardly depends on how the labels are spread over
 boxes. A step's length is set by its effect on its own labels, which makes one rate suit every
 model. The coordinators continue the box's sum; see journal/pooled-steps.md.
 """
