@@ -29,13 +29,13 @@ def measure_mean_score(labels_per_round, threshold, round_count=20_000):
     policy, total, unused_count = get_policy("dpp"), 0.0, 0
     invitation.observe_labels((0,), guidance, 0.0)
     for number in range(1, round_count + 1):
-        invitation.start_round()
+        invitation.start_round(number)
         unused_count += labels_per_round
         invitation.observe_labels((number * labels_per_round,), guidance, 120.0 * number)
         invitation.review_candidacy(GROUP, True, guidance, 0.0)
         if invitation.is_invited:
             record = TrainingRecord((unused_count,), (0,), (1.0,), 1)
-            payload = invitation.submit_update(encode_update(None, record, np.zeros(1)))
+            payload = invitation.submit_update(encode_update(None, record, np.zeros(1)), True)
             total += compute_score(policy, read_record(payload))
             invitation.record_counted()
             unused_count = 0
@@ -56,7 +56,7 @@ def test_labels_that_never_count_are_retried_in_every_seventh_round_until_a_chan
         invitation.start_round(number)
         invitation.review_candidacy(GROUP, True, guidance, 0.0)
         if invitation.is_invited:
-            invitation.submit_update(b"")
+            invitation.submit_update(b"", True)
             rounds.append(number)
     assert rounds == [*range(1, 9), 14, 21, 28]
     if change == "counted":

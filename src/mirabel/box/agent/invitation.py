@@ -49,7 +49,7 @@ class Invitation:
     def is_sampled(self) -> bool:
         return self.candidacy is not None and self.candidacy.probability < 1
 
-    def start_round(self, round_number: int = 0) -> None:
+    def start_round(self, round_number: int) -> None:
         is_stalled = self._attempt_count >= _ATTEMPT_COUNT_MAX
         self._is_backing_off = is_stalled and round_number % _RETRY_INTERVAL > 0
         if not self._is_drawn:
@@ -87,7 +87,7 @@ class Invitation:
             probability = probability if high > _CHANGE_FACTOR_MIN * low else previous.probability
         self.candidacy = Candidacy(group, weight, probability)
 
-    def submit_update(self, payload: Bytes, has_labels: bool = True) -> Bytes:
+    def submit_update(self, payload: Bytes, has_labels: bool) -> Bytes:
         """Return the round's update, with the probability and the counts that set its weight."""
         self._submitted = (self._score, self._label_count)
         self._attempt_count += has_labels

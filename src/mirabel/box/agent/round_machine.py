@@ -362,7 +362,7 @@ class RoundMachine:
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
         self._checkpoint, self._recovery = None, _Recovery.UNTRIED
         self._was_accepted = False
-        self.invitation.start_round()
+        self.invitation.start_round(key.round)
         return effects
 
     def _keep_checkpoint(self, checkpoint: Checkpoint, now_s: float, *, completed: bool) -> None:
@@ -407,7 +407,8 @@ class RoundMachine:
             code = "no_compute" if header.is_step_pending else "nothing_new"
             return self._record_result(self.key.round, code)
         self._phase = _Phase.STORING
-        payload = self.invitation.submit_update(payload)
+        has_labels = header.next_used_labels != self.used_labels
+        payload = self.invitation.submit_update(payload, has_labels)
         return [StoreUpdate(self.key, payload, header.next_used_labels)]
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
