@@ -13,5 +13,5 @@ Each ran once, shortly before 0.4.0, on its own cores of a busy 32-vCPU machine.
 | Rolling upgrade from 0.3.0 | No request was reset; 133 of 12,945 could not connect |
 | 150 boxes on two cores | [Worse than with 0.3.0](bug-dense-host-collapses-sooner.md) |
 
-[Photographs](../docs/photographs.md#this-release-beside-030) and [1,000 boxes](../docs/performance.md#1000-boxes) have their own results.
+[Photographs](photograph-benchmark.md#release-040-beside-030) and [1,000 boxes](../docs/performance.md#1000-boxes) have their own results.
 This series omitted 6,000 boxes, the seeds with 250 boxes, deep pipelines, and the other seeds and the overload on photographs.

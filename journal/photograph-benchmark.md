@@ -173,3 +173,56 @@ point is real, against the one point measured offline.
 
 Missed on real boxes: the 2 points after a drift ends (2.6), and the 10 s for a return, on three boxes of six. Also missed: the limit of 3 points in a
 round for a drifted box's other cameras (4.0 in the simulator). The simulated ordinary day has no hard task on photographs.
+
+## Results with an unaugmented version 1
+
+Each run had a shared AMD EPYC virtual machine with eight cores: one for each surging box, and two for
+the quiet boxes, three coordinators and the load. With six cores busy, the runtime alone served 134 to 243
+frames/s in float32, and 445 to 832 in INT8. Each drift ran with seeds 21 to 23, and the three systems of one seed
+and drift ran in turn on one machine.
+
+Bad answers over the first six minutes, in per cent of all eight boxes' answers. A range covers three runs.
+
+| System | snow | infrared | interference |
+| --- | --- | --- | --- |
+| **Mirabel** | **30.2-31.6** | **33.6-34.5** | **26.8-27.5** |
+| Ordinary stack, float32 | 58.7-61.9 | 60.1-66.5 | 57.6-60.0 |
+| Its ratio to ours, in the worst pair | 1.94 | 1.79 | 2.14 |
+| Ordinary stack, INT8 | 31.6-33.8 | 37.4-38.7 | 31.5-33.1 |
+| Our lead in points, in the worst pair | 1.4 | 3.8 | 4.7 |
+
+The mean ratio is 2.0. Most of that gain is INT8, which serves the whole surge. Against INT8 the gain is time: our
+first model for the drift is served after 18 to 22 s, and FedAvg's after 61. By four minutes the drifted boxes' errors are
+within 1.2 points, but FedAvg's single model raises the quiet boxes' error to 18 to 22%. Ours stays at 14 to 15%.
+
+Mirabel refused at most 0.2% of the frames, and a box moved at most 90 kB every two minutes. No request was late or lost in seven
+runs; in the others 9 and 74 of 560,000 were.
+
+Wrong answers of the drifted boxes, as the mean of the tasks. Undrifted, it is about 15%.
+
+| | snow | infrared | interference |
+| --- | --- | --- | --- |
+| The first 20 s | 46.8-48.9 | 69.4-70.5 | 68.8-70.3 |
+| Four minutes in | 27.5-29.9 | 29.9-32.0 | 22.9-24.3 |
+| The count alone | 29.9-32.6 | 34.6-37.8 | 24.7-27.9 |
+| Four minutes in at 1,400 frames/s, about twice the capacity; one run | 38.6 | 38.0 | 34.1 |
+
+In that overload 44 to 54% were refused, and 16 to 155 of 2.3 million were late or lost.
+[Performance](../docs/performance.md#frames-in-a-surge) has one box's peak rate. These cases ran once each:
+
+| Case | Result |
+| --- | --- |
+| 320x180 JPEG, with interference | 28.5% bad answers, against 26.8% with tensors. 0.01% refused, and none late |
+| The boxes boot into snow | 26.6% wrong at four minutes, against 27.5% if they meet it later. 80 requests were late or lost |
+| Infrared ends, and traffic returns to 20 frames/s | Every box is on the stable model within 4 s. The next two minutes are 16.6% wrong, against 14.0% before the drift |
+| It returns | Three boxes are on their variant within 4 s, and the others after 11, 19 and 27 s |
+
+### Release 0.4.0 beside 0.3.0
+
+The figures above are those of 0.3.0. Each release ran [the benchmark](../docs/photographs.md#running-it) once, on eight EPYC vCPUs of a busy machine.
+Both were offered 563,650 frames. One pair cannot separate the releases from the machine's speed.
+
+| Release | Bad answers | Refused | Late | Lost | First model for the drift | The runtime alone, frames/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 33.4% | 490 | 2 | 0 | 20.6 s | 370 |
+| 0.3.0 | 32.3% | 601 | 0 | 0 | 19.9 s | 390 |
