@@ -1,6 +1,7 @@
 """Modules that take another path under a capture or `vmap`, or after an earlier pass."""
 
 import itertools
+import types
 
 import numpy as np
 import pytest
@@ -20,6 +21,7 @@ def create_backbone(function):
             self.gain = torch.nn.Parameter(torch.ones(3))
             self.register_buffer("mean", torch.zeros(3))
             self.stored = None
+            self.tracker = types.SimpleNamespace(offsets={"bright": torch.zeros(3)})
 
         def forward(self, inputs):
             return self.gain * function(self, inputs)
@@ -109,12 +111,21 @@ def remember_bright_rows(module, inputs):
     return inputs + offset
 
 
+def remember_in_an_object(module, inputs):
+    offset = module.tracker.offsets["bright"].clone()
+    if inputs.max() > 7:
+        module.tracker.offsets["bright"].add_(1)
+    return inputs + offset
+
+
 def add_previous_row(module, inputs):
     previous, module.stored = module.stored, inputs
     return inputs if previous is None else inputs + previous
 
 
-@pytest.mark.parametrize("function", [add_previous_row, remember_bright_rows])
+@pytest.mark.parametrize(
+    "function", [add_previous_row, remember_bright_rows, remember_in_an_object]
+)
 def test_stored_module_with_state_answers_each_row_from_its_initial_state(function):
     backbone = create_backbone(lambda module, x: function(module, x if x.sum() > 0 else -x))
     prepared = backbone.prepare(backbone.initialize_weights(0), 1)

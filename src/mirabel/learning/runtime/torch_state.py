@@ -1,6 +1,7 @@
 """Serve a module so that no pass reads what an earlier one wrote to its buffers or attributes."""
 
 import threading
+import types
 from collections import deque
 from collections.abc import Callable
 from typing import Any
@@ -9,6 +10,9 @@ import numpy as np
 import torch
 
 from mirabel.learning.model.backbone import Array, FloatArray
+
+_DEPTH_MAX = 3  # of the containers and objects within an attribute
+_MODULE_MEMBERS = frozenset(vars(torch.nn.Module()))
 
 _Key = tuple[int, str]
 _Snapshot = dict[_Key, tuple[Any, int]]
@@ -69,15 +73,16 @@ def _take_snapshot(module: Any) -> _Snapshot:
     }
 
 
-def _get_revision(value: Any) -> int:
-    """Return a number that a write in place changes."""
+def _get_revision(value: Any, depth: int = _DEPTH_MAX) -> int:
+    """Return a number that a write in place changes, also to what `value` contains."""
     if torch.is_tensor(value):
         return int(value._version ^ value.data_ptr())
     if isinstance(value, np.ndarray):
         return hash(value.tobytes())
-    if isinstance(value, list | deque | set | dict):
-        return hash(tuple(map(id, value.values() if isinstance(value, dict) else value)))
-    return 0
-
-
-_MODULE_MEMBERS = frozenset(vars(torch.nn.Module()))
+    if isinstance(value, int | float | str):
+        return hash(value)
+    if not depth or callable(value) or isinstance(value, types.ModuleType):
+        return 0
+    if not isinstance(value, list | tuple | deque | set):
+        value = (value if isinstance(value, dict) else getattr(value, "__dict__", {})).values()
+    return hash(tuple((id(item), _get_revision(item, depth - 1)) for item in [*value]))
