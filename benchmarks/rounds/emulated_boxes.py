@@ -23,7 +23,7 @@ from mirabel.cluster.plan import format_box_id
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
-from mirabel.coordinator.transport.listener import create_event_loop
+from mirabel.coordinator.transport.listener import TLS_BUFFER_BYTES, create_event_loop
 from mirabel.scheduling.cohorts import Candidacy, compute_probability
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, get_report_interval_s
@@ -319,6 +319,9 @@ async def measure_lag(shard):
 
 async def serve_shard(connection, indices, target):
     loop, shard = asyncio.get_running_loop(), _Shard(target)
+    if shard.context is not None:  # a download would fill 0.5 MB of buffers for each connection
+        sizes = dict.fromkeys(("ssl_incoming_bio_size", "ssl_outgoing_bio_size"), TLS_BUFFER_BYTES)
+        loop.create_connection = functools.partial(loop.create_connection, **sizes)
     boxes = [EmulatedBox(index, shard) for index in indices]
     gc.freeze()
     gc.set_threshold(20_000, 1000, 1000)  # a real box has no other box's objects to traverse

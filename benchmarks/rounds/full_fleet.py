@@ -16,7 +16,9 @@ from benchmarks.rounds.measurement import print_result
 def main():
     parser = create_fleet_parser(__doc__)
     choices = ("none", *FAULT_SIGNALS)
-    parser.add_argument("--faults", nargs="+", choices=choices, default=choices, help="by round")
+    parser.add_argument(
+        "--faults", nargs="*", choices=choices, default=list(choices), help="by round"
+    )
     parser.add_argument("--fault-lead-s", type=float, default=0.2)
     options = parser.parse_args()
     with run_large_fleet(options, has_model=True) as fleet:

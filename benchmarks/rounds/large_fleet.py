@@ -238,8 +238,9 @@ def run_large_fleet(options, has_model):
             time.sleep(GATEWAY_START_S * bool(options.gateways))
         config = read_toml(layout.get_config_file("coordinator-0"), CoordinatorConfig)
         operator, fleet = OperatorClient(layout.operator_config_file), config.fleet
-        version = operator.get_replica_status(config.address.url).fleet.model.version
-        model = load_model(fleet.model).read_architecture(operator.download_model(version))
+        digest = operator.get_replica_status(config.address.url).fleet.model.digest
+        content = operator.send_with_failover("GET", f"/v1/models/{digest}")
+        model = load_model(fleet.model).read_architecture(content)
         codec = get_policy(fleet.policy, fleet.policy_overrides).codec
         gateways = [read_toml(path, GatewayConfig) for path in layout.list_config_files("gateway")]
         target = Target(
