@@ -39,7 +39,6 @@ class Traffic:
 
     tls: bool = False
     is_compressed: bool = False
-    uplink_mbit_s: tuple[float, float] | None = None  # each box draws log-uniformly from the range
 
     @property
     def policy_overrides(self):

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import functools
 import gc
-import math
 import socket
 import time
 from dataclasses import dataclass, field
@@ -94,10 +93,7 @@ class SimulatedBox:
         if not self._is_compressed:
             np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
         self._digest = compute_digest(self._payload)
-        uplink_mbit_s = None
-        if (limits := target.traffic.uplink_mbit_s) is not None:
-            uplink_mbit_s = math.exp(self._random.uniform(*map(math.log, limits)))
-        self.session = create_session(context, functools.partial(create_socket, uplink_mbit_s))
+        self.session = create_session(context, functools.partial(create_socket, None))
         credential = issue_credential(target.secret, Identity("box", self.id))
         urls = order_replicas(self.id, target.urls)
         self.client = CoordinatorClient(self.session, urls, credential)
