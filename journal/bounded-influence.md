@@ -34,6 +34,10 @@ distorted, since a box could otherwise aim at its drift's frames alone. Above 40
 | Clip to 0.1 to 1.9 times that, by its cosine with the others | The reversed founder left 11 and 1%. But four healthy boxes with few labels erred 25.2% for 24.2% (means of six seeds): boxes with different class mixes oppose each other, and that is what balances the average |
 | **The same, but never below the median effect for its weight** | The healthy boxes erred 24.2%, as with no bound. Single runs differ by about a point |
 
+On seed 21, which none of this used, the other boxes erred 13.6 to 15.1% under five attacks, and 13.9% with none. Checkpoints had left 15.1 to 17.6%, and 14.1% with none.
+With few labels more remains: on seed 1 a hidden bias cost 3 points, and an update multiplied by -1.5 cost 6. Such a box has only an honest box's effect, so it cancels one of three.
+The passes took 0.6 to 0.8 s of one busy core for ResNet-18 at 96 px. We did not try an attack that is optimised against the probes.
+
 ## The checkpoints that this replaced
 
 A box already tries other variants at an alarm, and larger ones every 30 s, by a paired test. So a checkpoint with a spare

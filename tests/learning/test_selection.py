@@ -202,7 +202,17 @@ def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins()
     assert Box(create_offer(1), start_variant=1).run(60, [0.6, 0.6]) == 1  # it is still drifted
     # The stable model is far better, and the alarm keeps the drift out of it.
     box = Box(create_offer(1), start_variant=1)
-    assert (box.run(60, [0.6, 1.0]), box.selector.get_focus().is_alarmed) == (0, True)
+    assert box.run(60, [0.6, 1.0]) == 0
+    assert (box.run(30, [0.6, 1.0]), box.selector.get_focus().is_alarmed) == (0, True)
+
+
+@pytest.mark.parametrize(("z_score", "expected"), [(2.0, None), (3.0, 0)])
+def test_a_stable_model_that_still_errs_as_in_the_drift_must_win_clearly(z_score, expected):
+    box = Box(create_offer(1), start_variant=1)
+    box.wait_for_trial([0.7, 0.2])
+    result = TrialResult(box.selector.trial, (TrialScore(0, z_score, 0.5),))
+    box.selector.record_trial(result, box.now_s)
+    assert box.selector.requested_variant == expected
 
 
 @pytest.mark.parametrize(("error_rates", "expected"), [([0.0, 1.0], 0), ([0.7, 0.2], 1)])

@@ -30,6 +30,8 @@ from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SCORE_MAX, 
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
+# For a stable model that still errs as in the drift. Hundreds of boxes try it on a young variant.
+_REVOKING_Z_SCORE_MIN = 2.6
 _EARLY_Z_SCORE_MIN = 2.0  # of a trial that is repeated as labels arrive
 _TRIAL_SCORE_MIN = 9.0  # above an alarm's, since any model may win on the rows of a false one
 _TRIAL_TIMEOUT_S = 6.0
@@ -287,7 +289,7 @@ class VariantSelector:
             for item in result.scores
             if item.variant != STABLE
             or item.error_rate <= error_rate_max
-            or item.z_score >= _Z_SCORE_MIN
+            or item.z_score >= _REVOKING_Z_SCORE_MIN
         ]
         if trial == self._early_trial:
             if any(
