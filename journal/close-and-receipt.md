@@ -48,7 +48,9 @@ The rows for 0.7 s and 4.2 s precede the fetch delay of 2 s. The hypervisor with
 
 The commit now follows the last upload by 0.2 to 0.4 s, against 2.2 to 4.3 s. The uploads themselves are slower while all three replicas live
 (9.2 s against 7.1 s), because the third copy costs CPU time and the six cores are saturated. A late kill therefore misses 5 s by a little.
-Sending each update only to the closer and its successor would need 2.3 copies, not 3. That is untried.
+Sending each update only to the closer and its successor would need 2.3 copies, not 3. That is untried: after a kill the new closer would have to fetch what it lacks, and by estimate under a tenth of the work is saved.
+
+With gateways, kills 0.7, 3.8 and 4.2 s before the end gave 4.2, 3.7 and 2.2 s on the same six cores, at 41 to 52 core-seconds. On four cores, before gateways, all three took 11 s.
 
 ## Wrong guesses in the closing rule
 
@@ -76,7 +78,7 @@ and a drift that began later missed its early round. Three real boxes had 53.3 a
 | A retriable reply after spooling | The client's clock runs from its first attempt |
 | A 4xx after spooling, which it does not measure | It would not send the update again after a restart of the replicas. And the next late upload's doubled duration would never leave its last three |
 | A later end, by the wait that it has probably measured | A restarted box has measured nothing, and would miss the round |
-| **A lead of a whole period, and an end later by two thirds of one** | Chosen. The limit makes the start independent of any measurement. 44.7% wrong, one run |
+| **A lead of a whole period, and an end later by two thirds of one** | Chosen. The limit makes the start independent of any measurement. 44.7 and 47.0% wrong, and every box counted in the early round |
 
 It gets the true end once its update is held, so that it polls in time.
 
@@ -91,7 +93,7 @@ The close must reuse the rehearsal's sum, since another order of additions round
 | The stable step | Gate in the close | Gate before the end |
 | --- | --- | --- |
 | Passes | 3.7, 3.7 | 0.9, 0.9 |
-| Is refused at every length | 12.8 | 2.0: the gate was still running, and the variant did not wait |
+| Is refused at every length | 12.8, 15.6 | 2.0, 1.7: the gate was still running, and the variant did not wait |
 
 A variant of a whole model still runs one pass of its own, to find whether it is harmless.
 

@@ -31,13 +31,17 @@ One case is worse than before: a second, small drift that begins together with a
 
 ## Measured
 
-`python -m benchmarks.rounds.cohorts`, in the simulator, for six minutes with seed 1.
+`python -m benchmarks.rounds.cohorts`, in the simulator, one run of six minutes each. Every commit was on time.
 
-| Case | Boxes | Cohort | Updates in each round | Bad answers, with the cohort and with all |
-| --- | --- | --- | --- | --- |
-| `congested` | 1,000 | 300 | 207, 270, 303 in early rounds, then 569 for two models | 20.17% |
+| Case | Boxes | Cohort | Updates in the last round | Bad answers with the cohort, and with all | Surging boxes' weight less their requests, in points, in full rounds |
+| --- | --- | --- | --- | --- | --- |
+| `congested` | 1,000 | 300 | 569 for two models, against 900 | 20.17%, 20.19% | -0.9, against +0.2 |
+| `wide_drift` | 300 | 100 | 100 | 21.42%, 21.12% | All surge |
+| `congested_surge`, seed 2 | 200 | 60 | 65 | 9.71%, 9.72% | +5.1 to +9.1, against +6.7 to +8.0 |
+| `stale_reports` | 100 | 30 | 32 | 6.04%, 6.02% | +0.4 to +3.3, against +2.2 to +8.1 |
 
-Every commit was on time. In the full round, surging boxes had 0.9 point less of the weight than of the requests.
+The last three use a cohort smaller than the default, which adds noise, to save simulation time. Where all boxes share one model, surging ones get more than their requests with or without sampling,
+presumably since their task has the higher weight. With stale reports the task weights varied by the same 1.58 in both runs. With 24 real boxes and a cohort of 8, five rounds counted 6 to 8 updates.
 
 ## Late updates are dropped
 
