@@ -21,7 +21,8 @@ multiple that falls with the number of pairs, none of the 50 splits.
 ## A faulty founder
 
 Giving its own variant to every certain box that disagreed with the others failed: the first updates of one drift can be nearly orthogonal, and six boxes ended on four private variants.
-Now a box leaves only a group that agrees clearly, with a median cosine over 0.15, and only if it has under 0.15 of that.
+We then isolated a box only from a group that agreed clearly, with a median cosine over 0.15. In `storm` (seed 704) that caught a healthy box, whose cosines were 0.00 to 0.04
+beside the others' 0.26 to 0.40. A direction cannot show a fault, so the rule went again. A faulty founder's [influence](bounded-influence.md) is bounded instead.
 
 ## A variant's last boxes
 

@@ -568,12 +568,6 @@ def test_second_box_that_returns_to_a_drift_alone_learns():
     assert close_round(CLOSER, base, create_updates("second", 1, 1)).rejected == {}
 
 
-def test_faulty_box_is_not_among_the_founders_of_a_variant():
-    payloads = create_updates("rain", 6, score=20) | create_updates("faulty", 1, score=20)
-    counted = close_round(CLOSER, create_base(), payloads).counted
-    assert counted["faulty0"].variant != counted["rain0"].variant
-
-
 @pytest.mark.parametrize(("second_name", "variant_count"), [("rain", 1), ("snow", 2)])
 def test_four_boxes_with_one_drift_on_two_private_variants_share_a_step(second_name, variant_count):
     second = dict([*create_updates(second_name, 4, score=20).items()][2:])

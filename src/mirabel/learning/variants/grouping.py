@@ -26,8 +26,6 @@ _SPREAD_RATIO_MIN, _SPREAD_ROW_COUNT = 1.5, 64
 # Few rows can be split so that they hide the spread. Its part above the first, which sketches do
 # not explain, therefore also counts as the second over the number of pairs.
 _SKETCH_SPREAD, _PAIR_COUNT_FACTOR = 0.03, 90
-# A box leaves a group whose median cosine is over the first, if it has under the second of that.
-_CLEAR_COSINE_MIN, _OUTLIER_RATIO_MAX = 0.15, 0.15
 _FOUNDER_COSINE_MIN = 0.25  # two drifts have about 0.1, and a wrong merge harms both
 _GROUP_SIZE_MIN = 2
 _DEPTH_MAX = 4
@@ -36,7 +34,7 @@ _POWER_ITERATION_COUNT = 12
 
 class Signature(NamedTuple):
     position: Array | None  # `None` if its inputs show no drift from the model that it trained
-    sketch: bytes  # empty if no label shaped it
+    sketch: bytes
     noise: float = 0.0  # a squared distance by which `position` may stray
 
 
@@ -57,16 +55,9 @@ def find_drifts(signatures: Mapping[str, Signature]) -> list[Drift]:
     groups += cluster_sketches(sketches, np.flatnonzero(~has_position))
     drifts = []
     for rows in filter(len, groups):
-        is_labelled = sketches[rows].any(axis=1)
-        other_count = max(is_labelled.sum() - 1, 1)
-        cosines = (sketches[rows] @ sketches[rows].sum(axis=0) - is_labelled) / other_count
-        typical = np.median(cosines[is_labelled]) if other_count > 2 else 0
-        is_outlier = is_labelled & (typical > _CLEAR_COSINE_MIN)
-        is_outlier &= cosines < _OUTLIER_RATIO_MAX * typical
+        cosines = (sketches[rows] @ sketches[rows].sum(axis=0) - 1) / max(len(rows) - 1, 1)
         noise = (_CLASS_MIX_NOISE + _SAMPLING_NOISE / len(rows)) / 2
-        is_agreeing = has_position[rows] | (cosines >= noise)
-        drifts.append(Drift(box_ids[rows[~is_outlier]].tolist(), is_agreeing[~is_outlier]))
-        drifts += [Drift([box_id], np.zeros(1, bool)) for box_id in box_ids[rows[is_outlier]]]
+        drifts.append(Drift(box_ids[rows].tolist(), has_position[rows] | (cosines >= noise)))
     return sorted(drifts, key=lambda drift: -len(drift.box_ids))
 
 

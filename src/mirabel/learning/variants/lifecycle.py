@@ -303,8 +303,7 @@ class _Router:
         # The signature of late labels may be that of a single frame.
         label_count = max(sum(record.example_counts), 1)
         noise = 2 * len(position) / label_count if record.is_late and position is not None else 0
-        is_labelled = position is None or not (record.unlabelled_count or record.is_late)
-        return Signature(position, sketch if is_labelled else b"", noise)
+        return Signature(position, sketch, noise)
 
     def _locate(self, signature: bytes) -> Array | None:
         """Return `None` unless `signature` is of inputs that have drifted."""
