@@ -57,3 +57,8 @@ The limit of 0.25 therefore misses some merges.
 One drift on 300 simulated boxes founded one variant, and two rounds later had two private ones beside it. Their boxes had returned to the stable model in mid-drift, and alarmed there.
 We first blamed the new trial on three labels, and required four: the run did not change. The cause was the routine trial, which the stable model could win at 1.7 standard errors although it still erred as in the drift.
 A young variant is only a little better, so some of 300 boxes did. With 2.6, the same seed kept one variant. Labels then need about 32 more rows to revoke a harmful variant in mid-drift.
+
+## Results
+
+Against release 0.4.0, on 14 of the perceptron's scenarios with 20 simulated boxes and seeds 701 and 702, bad answers fell by 0.26 point on average. That includes every other change to learning since then.
+Eight of the 28 pairs were worse, by at most 0.27 except for `storm` (0.96). These runs preceded the merge, the stricter trial, and the removal of the rule for a faulty founder, after which that `storm` was 0.65 better than 0.4.0, and seed 704 was 0.25 worse.
