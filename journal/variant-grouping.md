@@ -56,7 +56,7 @@ The limit of 0.25 therefore misses some merges.
 
 One drift on 300 simulated boxes founded one variant, and two rounds later had two private ones beside it. Their boxes had returned to the stable model in mid-drift, and alarmed there.
 We first blamed the new trial on three labels, and required four: the run did not change. The cause was the routine trial, which the stable model could win at 1.7 standard errors although it still erred as in the drift.
-A young variant is only a little better, so some of 300 boxes did. With 2.6, the same seed kept one variant. Labels then need about 32 more rows to revoke a harmful variant in mid-drift.
+A young variant is only a little better, so some of 300 boxes did. With 2.6, the same seed kept one variant, and another seed still got a second in its fourth round. Labels then need about 32 more rows to revoke a harmful variant in mid-drift.
 
 ## Results
 
