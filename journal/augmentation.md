@@ -10,7 +10,7 @@ training for 800 steps with random colour, blur and noise. That gained 10 points
 There are eight: channel mixing, tone, a veil, a sparse kernel, smooth noise, sensor noise, speckles and shading. The scale of each field is drawn for each axis, so
 it may be blotches or streaks. They take 0.3 ms for a frame of 96 px. We knew the harness's drifts when we wrote them, so those are no fair test.
 
-Flips and crops were left out. They change a label that names a side, a position or a count, and no drift of light needs them.
+Flips and crops are left out. They change a label that names a side, a position or a count, and no drift of light needs them.
 
 ## How much, and for how long
 
@@ -25,6 +25,34 @@ Wrong answers in INT8, in per cent, in one run each:
 We expected augmentation to be free, as in the prototype. At equal steps it cost 3 points undrifted, which every quiet bus would pay, and gained about 17 on
 26 drifts. So the example trains twice as long. That model is better everywhere, but **two epochs without augmentation were not run**, so the cost at that length
 is unknown, and part of the last row's gain is the second epoch's. On twelve held-out drifts it has 29.8% against 51.9%.
+
+## A wider set
+
+An independent tester's drifts gained little from that model, so the eight transforms became fifteen families: any tone curve, with steps or falling; any colour matrix;
+periodic patterns; compression; lower resolution; small warps; reflections. We wrote 24 more drifts, which makes 48, tuned on every second one, and held out the rest.
+One author wrote both, so even those are no blind test. First we continued the two-epoch model for 40,000 frames in four ways (bfloat16, 500 test frames, one run each):
+
+| Continued with | Undrifted | 24 drifts, frozen | Aligned |
+| --- | --- | --- | --- |
+| Nothing | 12.5 | 35.2 | 28.5 |
+| The eight transforms | 12.7 | 34.7 | 28.2 |
+| The fifteen | 13.8 | 31.5 | 27.5 |
+| The fifteen, with 2.1 an image for 1.4 | 13.7 | 31.7 | 27.3 |
+| **The fifteen, and two batches in three are groups that share one change** | 13.6 | 33.7 | 27.3, or 27.0 at a higher strength |
+
+We expected the wider set to be the large gain. It is 3 points frozen, but under 1 once aligned: alignment repairs the same drifts. A group that shares a change is normalised by its own
+statistics, as an aligned model is. We chose it because it tolerates a stronger alignment, and gained on every drift at the old strength, where the third row lost up to 1.3. It costs 2 points while frozen.
+
+Patterns inside the families still left 45% wrong, so the model was short of training. The default is now six epochs. A step has four groups in four threads, and a 3x3 convolution
+on a map of 6x6 or less is one matrix product: 275 frames a second on four busy cores, against 228 without that product and about 160 before. That run took 38 minutes.
+
+| On the 24 held-out drifts, in INT8 | Undrifted | Frozen | Aligned |
+| --- | --- | --- | --- |
+| One epoch without augmentation | 14.5 | 55.5 | |
+| Two epochs, eight transforms | 12.0 | 32.5 | 28.8 |
+| **Six epochs, fifteen families, groups** | **11.3** | **27.2** | **23.6** |
+
+The last row also has the [stronger alignment](alignment.md#stronger-and-shorter). Six epochs of the eight transforms, or of none, were not run, so the families' own share of the 5 points is unknown.
 
 ## In `fit`
 

@@ -51,6 +51,7 @@ Discounting moved drifts as much as crowds, so it was not built. The colour corr
 They cost 0.1 ms a frame, and the reference grows from 5 to 12 kB. With 55 statistics, a gate of 150 rows put ordinary cameras at up to 4.9, so the covariance is
 now corrected for its sample's size. That still gave one false alarm in 120 hours. We blamed sampling, and an alarm within a tenth of the limit now needs a second view,
 which did not remove it. A parked scene had counted as drifted, with no alarm, and the lower limit that holds a drift then raised one as the bus drove off.
+With that fixed there was none. Scratches and droplets are still missed.
 
 ## Fixed views
 
@@ -60,7 +61,7 @@ usually moves starts no alarm while its view is fixed. A covered lens with stray
 
 A camera that is always fixed is compared with its own earlier view of the same layout. In the gate's units, unchanged views of real video moved by up to 7.7, and rain, fog and blur by 6 to 12,
 so no limit there could work. The brightness's energies do better: fog and blur change them about threefold, and steady views by at most 1.5.
-One hand-held close-up changed by 2.8, but its layout had not lasted. Of 35 views, fog went from 0 found to 23, blur from 1 to 21, glare from 0 to 11, rain from 0 to 9 and snow from 0 to 8.
+One hand-held close-up changed by 2.8, but its layout had not lasted. Of 35 views, fog went from 0 found to 22, blur from 1 to 20, glare from 0 to 9, rain from 0 to 6 and snow from 0 to 5.
 Sunshine on an outdoor view may double its contrast too. Our 13 minutes of video cannot show how often.
 
 ## The cost on a dense host
@@ -74,7 +75,8 @@ On a host of 1,000 perceptron boxes, the statistics tripled the agent's CPU time
 | Six levels, whitened by the gate's single frames | Normal cameras stay within 2.6. Every drift that is over 5 by its signature is over 3.6 in nine ticks of ten. The agent took 14 us an answer, but 86 in the first 10 s |
 | No analysis before the gate's reference arrives, and no review of cameras that have no view | 8 us, and 14 in the first 10 s; the machine was also less busy. The cameras take 0.38 ms a tick with the timers, or 1.8 us a request |
 
-Those are single runs of 30 real boxes on shared cores. The price is that a whole model's drift which keeps the six levels waits for labels, a new variant or ten minutes, where it waited 10 s.
+Those are single runs of 30 real boxes on shared cores. In two later pairs of runs, with other savings in the agent too, it took 11.5 and 11.6 us an answer, against 13.3 and 13.7 for 0.4.0, which has no such statistics. The price is that a whole model's drift which keeps the six levels waits for labels, a new variant or ten minutes, where it waited 10 s.
+On seven perceptron scenarios (20 simulated boxes, seed 31), bad answers changed by -0.9 (`dusk`) to +0.13 point (`two_tilts`), and `ordinary_day` not at all.
 
 ## Founding
 
