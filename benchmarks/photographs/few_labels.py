@@ -13,6 +13,7 @@ import multiprocessing
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.photographs import unlabelled
 from benchmarks.photographs.further_drifts import SIDE
@@ -105,6 +106,9 @@ def run_drift(drift):
     first = BaseVersion(1, CLOSER.create_table(WEIGHTS), {STABLE: WEIGHTS})
     parts = (draw_frames(drift, index, Part.LABELLED_REQUESTS, 64, 1) for index in range(4))
     aligned = close_round(first, [train_box(first, 0, data.inputs) for data in parts])
+    # In a fleet of this size, enough boxes would align for a public variant.
+    variants = tuple(replace(item, private_box_ids=None) for item in aligned.table.variants)
+    aligned = aligned._replace(table=replace(aligned.table, variants=variants))
     models = {"frozen": first, "no_label": aligned}
     for spread in ARGUMENTS.spreads:
         box_count, frame_count, round_count = map(int, spread.split("x"))
