@@ -50,9 +50,10 @@ So the step grows with the labels until their noise has averaged out, and it har
 | Many steps with batch statistics, averaged | 30.3 | 29.0 | 25.0 | 27.1 | | |
 
 The 25.0 surprised us, since it gains more than the 25 steps on one machine. New statistics alone explain 0.4 of it.
-So we lowered the limit from 64 frames to 32, and then raised it again: on drifts that we had not tuned on, three boxes that trained alone on 33 frames each
-took tilt from 22.6% to 34.7%, and dead pixels from 27.5% to 34.5% (with 8 epochs in place of 36; with 67 frames that change made no difference). Six boxes lost 2 to 3 points there.
-The cause was not found. A box cannot know how many others will train, so it takes the safe step.
+So we lowered the limit from 64 frames to 32, and then raised it again: on drifts that we had not tuned on, training alone on 33 frames took tilt from 22.6% to 34.7%,
+and dead pixels from 27.5% to 34.5%. Fewer epochs did not help. We had meant three boxes, but the benchmark's variant was private to two founders on tilt, and perhaps on dead pixels.
+On tilt each box's own model erred 26 to 33%, the average of two 26%, and that of three 21%, from 23% (400 frames). The gain comes from averaging, and
+a box cannot know how many others will train, so it takes the safe step. With a public variant, three boxes with 67 frames lose at most 1.7 points on twelve drifts.
 
 The table's rate was 34. That lost 2.1 points on motion, another drift that we had not tuned on, so it is now 24, at a cost of about 0.4 on the tuning drifts.
 
