@@ -54,13 +54,17 @@ AMX is slower for 64 channels at 224 px.
 
 ## What remains
 
-[Performance](../docs/performance.md#resnet-18-on-several-cores) has the results. The aim of 90% of the runtime's rate is missed: the box has 65 to 89%.
+[Performance](../docs/performance.md#resnet-18-on-several-cores) has the results. The aim of 90% of the runtime's rate is missed: the box has 65 to 93%.
 
 - **The GIL limits small JPEG frames.** On seven cores at 96 px the box answered about 930 frames/s with a full queue and 30% of the cores idle; mosec answered 1,350 to 1,520.
   A worker takes the GIL back five times a frame, and waits about 0.3 ms each time while the event loop handles a burst of input. A switch interval of 5 ms,
   a time slice of 1 ms and a lower priority for workers gave 760 to 920. Next: decode in processes, or in one compiled call for each batch.
 - **250 frames/s of 720p JPEG at 224 px on four cores** needs a faster machine than this one was: its runtime alone gave 241 to 268. In one run of 100 s into
   a drift, the box refused 0.4 to 27% in each 5 s, and its trainer finished no update. `benchmarks/photographs/four_cores.toml` is that scenario.
+- **Eight cores**, with the load on a shared ninth. At 224 px the runtime, the box and mosec had 867, 804 and 789 tensors/s, and 561, 442 and 508 JPEG frames/s
+  (medians of three). At 96 px both servers had runs with nothing on time, probably since the generator was starved, so those say nothing.
+- **Hazards within 60 ms**, on one core at 224 px beside 240 other frames/s: 1,195, 1,198 and 1,198 of 1,199, which is 99.8% against an aim of 99.9%. The others were late.
+  With batches of half the timeout, not a quarter, it was 2,683 of 2,697 in three runs at 280 and 300 frames/s.
 
 ## Admission
 
