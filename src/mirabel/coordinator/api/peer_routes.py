@@ -81,7 +81,10 @@ class PeerRoutes:
         with spool.create_temporary_path() as path:
             await self._node.port.save_body(request, path, 0, is_from_box=False)
             # Cancellation does not stop the thread, and its file must not escape the index.
-            entry, payload, is_new = await asyncio.shield(self._keep_upload(spool, path, size))
+            keeping = asyncio.create_task(self._keep_upload(spool, path, size))
+            # A cancellation removes the file, and asyncio would log the read's error.
+            keeping.add_done_callback(lambda task: task.cancelled() or task.exception())
+            entry, payload, is_new = await asyncio.shield(keeping)
         if is_new:
             await replica.uploads.presum_upload(entry, payload)
         reply, _ = await replica.acceptor.handle_request(StoreUpload(entry), payload)
