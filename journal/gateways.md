@@ -56,6 +56,8 @@ That is about 0.8 of a core before, and 0.06 now.
 
 One request is in progress at a time, so frames need no ids. A report that would wait behind a slow download uses HTTP, since a late directive gives a late deadline.
 
+Reports and directives cost a box 11.9 kB a round, against 12.1 kB in 0.4.0: the saved headers went into this release's new fields, and into the standby's notice.
+
 ## Credentials
 
 A gateway with the fleet's secret would be a replica to a thief. So it shows each new credential to a replica, in batches, and then compares generations
@@ -67,11 +69,21 @@ A gateway's generation is stored among the boxes', so that `revoke`, its intents
 ## What was kept
 
 A replica's own gateways still write uploads straight into its spool, and send the copies, on calls over the workers' socket pair. Streaming them, as a
-gateway on another machine does, puts every byte of a flood on the replica's event loop.
+gateway on another machine does, would put every byte of a flood on the replica's event loop. One attempt to measure that failed on an overloaded host, so the cost is unknown.
+With the handoff, a flood of 300 x 2 MB over TLS took the servers 17 and 19 CPU s, against 20 and 22 with the workers, on a busy host.
+
+## Results
+
+[The manual](../docs/gateways.md#capacity) has the runs at 20,000 and 50,000 boxes. The servers spend 5 to 8 CPU ms on a box in a round, against 40 in 0.4.0, most of which was the upload that
+[cohorts](cohorts.md) now spare. That is still several times the prototype's cost. In one profile of a steady state, a third of a gateway's interpreter time was the report's row.
 
 ## Wrong guesses
 
 - **A timeout ended the stream**, so that a late answer could not pass for the next. On a host with ten times more runnable threads than cores, 50,000 boxes then failed
   67,000 reports in their start, each of which cost a handshake. A box now keeps the stream for 8 s if the kernel shows that the request arrived, and drops the late answer.
 - **The standby was opened at the next report.** After a failover that is the moment of the delivery. It now waits one to four report intervals.
+- **A gateway pushed to all boxes, and answered each download as it came.** At 25,000 boxes on 4 + 4 cores, 99% had the version after 13 s, and after 31 s with a kill. Long iterations
+  of the event loop made 10,000 to 18,000 reports time out, while every box also polled just after the round's end. Downloads and pushes now take turns, a delta's frames are built once,
+  and a box with both streams does not poll unless it uploads. At 20,000 boxes that gave 3.1 and 2.6 s, with no failed report. The changes were not measured apart, and the next one came with them.
+- **The emulator is not neutral.** A client's handshake and download cost more than the server's, so a saturated emulator times out by itself and reconnects. It now bounds its downloads and reports its own lag.
 - **Manifests name 300 absent boxes for each reason**, and `explain` told the others that they had never reported.
