@@ -96,5 +96,5 @@ Bad answers in per cent, simulated with six of eight boxes at 450 requests/s:
 | A drift that cannot be learned (`training.step_count_max = 1`), 60 and 180 s | **69.5, 68.8** | 68.3, 68.3 |
 | A false alarm: one overloaded box with wrong labels, 120 s | **37.1** | 34.4 |
 
-An advance cannot gain in the last two cases, and it exceeds 1.5 points in a short overload. So it is off by default, and an overloaded box
-then still learns slowly: its second commit is about 30 points behind that of a box at 250/s.
+An advance cannot gain in the last two cases, and it exceeds 1.5 points in a short overload. It is on by default because a surge with a drift
+is the main job. With `serving.advance_allowance = false`, a second commit is about 30 points behind that of a box at 250/s.

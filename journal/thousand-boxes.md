@@ -128,6 +128,9 @@ These ran with 250 boxes on eight cores, before the server's one-loop request pa
 
 A refusal still costs the generator what an answer does, and took a server about 40 µs (derived from the first 10 s of the overload), so shedding frees little.
 
+With the one-loop path and under 0.1% withheld, `host_overload` answered 58,900 and then 46,200/s on time, with 0.9% late and none lost.
+Its second second after the overload had 99.8% on time. `uneven_surges` again left 27% idle: the server took 111 µs, but agents 31, and 43 to 52 around the commits.
+
 ### Overloads of 0.3.0
 
 `host_overload.toml` then peaked at 153,000 requests/s.

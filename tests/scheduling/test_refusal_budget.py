@@ -23,6 +23,7 @@ def set_drift(server, now_s):
 @functools.cache
 def simulate_surge(has_drift, rate_per_s=240, **settings):
     arrivals, on_tick = draw_arrivals((rate_per_s, 8, 4), 100), set_drift if has_drift else None
+    settings = {"advance_allowance": False} | settings  # 100 s do not repay an advance
     return simulate_box(*arrivals, on_tick=on_tick, budget=BUDGET_UNITS_PER_S, **settings)
 
 
@@ -70,14 +71,18 @@ def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fra
     options = {"costs": ComputeCosts(batch_overhead_units=0.1), "on_tick": set_drift}
     arrivals = draw_arrivals((700,), 60)
     outcomes = simulate_box(
-        *arrivals, learning_refusal_fraction=fraction, is_replaying=False, **options
+        *arrivals,
+        learning_refusal_fraction=fraction,
+        advance_allowance=False,
+        is_replaying=False,
+        **options,
     )
     assert outcomes.leftover_units_per_s == pytest.approx(700 * fraction, rel=0.25, abs=0.1)
     assert len(outcomes.list_late_arrivals()) == 0
 
 
 def test_advance_buys_a_dozen_steps_in_the_early_rounds_and_is_repaid():
-    options = {"on_tick": set_drift, "advance_allowance": True}
+    options = {"on_tick": set_drift}
     early = simulate_box(*draw_arrivals((450, 8, 4), ADVANCE_S), **options)
     assert early.leftover_units_per_s * ADVANCE_S > 12 * 60  # a drift's first steps cost 60
     arrivals = draw_arrivals((450, 8, 4), REPAID_AT_S)
@@ -94,7 +99,7 @@ def test_fraction_of_zero_has_no_advance():
 
 @pytest.mark.parametrize("alarm_s", [1, 30, 100, 10_000])
 def test_alarm_that_keeps_returning_gets_an_advance_only_once_the_last_is_repaid(alarm_s):
-    budget = RefusalBudget(ServingSettings(advance_allowance=True))
+    budget = RefusalBudget(ServingSettings())
     budget.debt_row_count = initial_debt = 1e6
     duration_s, unpaid_s = 4 * round(REPAID_AT_S), 6 * ADVANCE_S  # the last may be outstanding
     for now_s in range(duration_s):
@@ -114,7 +119,8 @@ def test_reservation_that_an_expensive_image_starts_stays_within_the_allowance()
     """Every second request is an image that is always refused, and costs as much as 100 rows."""
 
     def count_answers(has_drift):
-        core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0002, 0.002))
+        settings = ServingSettings(advance_allowance=False)
+        core = ServingCore(settings, DEADLINE_S, LatencyModel(0.0002, 0.002))
         core.has_drift, answer_count, duration_s, finish_s = has_drift, 0, 0.0, math.inf
         for index, now_s in enumerate(np.arange(0, 30, 1 / 1000).tolist()):
             core.plan_wait(now_s, math.inf)

@@ -35,11 +35,10 @@ class ServingSettings(Settings, frozen=True):
     # While the box has a drift to learn, it may refuse this fraction of the offered rows more than
     # greedy batching would. 0 makes admission independent of labels.
     learning_refusal_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.015
-    # An overloaded box spends most of 350 s of that allowance in a drift's first 35 s, which cut
-    # bad answers by 1 to 10 points. It is off because a false alarm or a drift that cannot be
-    # learned then costs up to 3. Turn it on if surges overload the boxes.
-    # See journal/refusal-budget.md.
-    advance_allowance: bool = False
+    # An overloaded box spends most of 350 s of that allowance in a drift's first 35 s. That cut bad
+    # answers by 1 to 10 points, but a false alarm or a drift that cannot be learned costs up to 3.
+    # With false, the fraction bounds short overloads too. See journal/refusal-budget.md.
+    advance_allowance: bool = True
     # Raises that fraction to 10%, which leaves several times the compute for training on a device
     # that a surge overloads, and gains nothing on a faster one. It is off because the box could
     # answer those requests. See journal/refusal-budget.md.
