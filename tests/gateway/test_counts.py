@@ -4,9 +4,11 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.report_batches import decode_batch, encode_batch
+from mirabel.scheduling.cohorts import WEIGHT_MAX, Candidacy
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import EarlierModelCounts, Report
 from mirabel.wire.fleet import FleetSettings
@@ -96,3 +98,26 @@ def test_batch_with_an_impossible_count_is_refused(monitor, value):
     batch.counts = np.full_like(batch.counts, value)
     with pytest.raises(ValueError, match="out of range"):
         decode_batch(encode_batch(batch))
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("exponent", 32767), ("group", -2), ("variant", -1), ("alarm_duration_s", np.nan)],
+)
+def test_batch_with_a_status_that_no_report_gives_is_refused(monitor, name, value):
+    reports = [
+        replace(create_report(box_id, 1), candidacy=Candidacy(63, weight))
+        for box_id, weight in zip(BOX_IDS, (1 / WEIGHT_MAX, WEIGHT_MAX), strict=False)
+    ]
+    batch = decode_batch(BatchEncoder().encode_reports(reports, monitor.telemetry.settings))
+    batch.rows = batch.rows.copy()
+    batch.rows["status"][name] = value
+    with pytest.raises(ValueError, match="out of range"):
+        decode_batch(encode_batch(batch))
+
+
+@pytest.mark.parametrize("name", ["box_id", "upload_result"])
+def test_batch_with_a_control_character_is_refused(monitor, name):
+    reports = [replace(create_report("box-0", 1), **{name: "\x1b[2J"})]
+    with pytest.raises(ValueError, match="matching regex"):
+        decode_batch(BatchEncoder().encode_reports(reports, monitor.telemetry.settings))

@@ -48,6 +48,9 @@ def get_bucket(candidacy: Candidacy) -> Bucket:
     return Bucket(candidacy.group, round(_BUCKETS_PER_OCTAVE * math.log2(candidacy.weight)))
 
 
+BUCKET_MAX = get_bucket(Candidacy(_GROUP_MAX, WEIGHT_MAX))
+
+
 def compute_probability(thresholds: Thresholds, group: int, weight: float) -> float:
     threshold = thresholds.get(group, 0.0)
     return max(weight / threshold, PROBABILITY_MIN) if weight < threshold else 1.0

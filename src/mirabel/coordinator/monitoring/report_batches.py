@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.common.structs import Message
+from mirabel.common.structs import Identifier, Message
 from mirabel.coordinator.monitoring.live_errors import (
     COUNTER_INCREMENT_MAX,
     LabelRow,
@@ -23,7 +23,7 @@ from mirabel.coordinator.monitoring.live_errors import (
 )
 from mirabel.coordinator.rounds.roster import get_entry
 from mirabel.learning.model.spec import TASK_COUNT_MAX
-from mirabel.scheduling.cohorts import get_bucket
+from mirabel.scheduling.cohorts import BUCKET_MAX, get_bucket
 from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, ControllerSettings, measure_demand
 from mirabel.wire.boxes import CameraState, Report
 
@@ -72,6 +72,14 @@ Table = NDArray[Any]  # of a structured type
 Vector = NDArray[np.float64]
 
 _REPORT_DECODER = msgspec.msgpack.Decoder(Report)
+_NON_NEGATIVE_NAMES = (
+    "version",
+    "variant",
+    "upload_round",
+    "announced_round",
+    "alarm_duration_s",
+    "hang_age_s",
+)
 _NO_CAMERAS = (0,) * len(FAULTY_CAMERA_STATES)
 
 
@@ -120,12 +128,12 @@ class ReportBatch:
 
 
 class _EncodedBatch(Message, frozen=True, array_like=True):
-    box_ids: list[str]
+    box_ids: list[Identifier]
     contents: list[bytes]
     rows: bytes
     counts: bytes
     labels: bytes
-    results: list[str]
+    results: list[Identifier]
 
 
 def decode_report(content: bytes | msgspec.Raw) -> Report:
@@ -218,12 +226,22 @@ def decode_batch(content: bytes) -> ReportBatch:
     are_valid = (
         len(rows) == len(encoded.contents) == row_count,
         ((counts >= 0) & (counts <= COUNTER_INCREMENT_MAX)).all(),
+        _has_valid_statuses(rows),
         (labels >= 0).all() and (labels[:, 0] < row_count).all(),
     )
     if not all(are_valid):
         raise ValueError(f"a column of the batch is out of range, or lacks {row_count} rows")
     box_ids, contents = np.array(encoded.box_ids, object), np.array(encoded.contents, object)
     return ReportBatch(box_ids, contents, rows, counts, labels, encoded.results)
+
+
+def _has_valid_statuses(rows: Table) -> bool:
+    """NaN fails every comparison."""
+    statuses = rows["status"]
+    groups, exponents = statuses["group"], statuses["exponent"]
+    is_valid = (groups >= NO_GROUP) & (groups <= BUCKET_MAX.group) & ~np.isnan(rows["elapsed_s"])
+    is_valid &= (exponents >= -BUCKET_MAX.exponent) & (exponents <= BUCKET_MAX.exponent)
+    return bool(is_valid.all()) and all((statuses[name] >= 0).all() for name in _NON_NEGATIVE_NAMES)
 
 
 def _list_usage(report: Report, task_count: int) -> list[float]:
