@@ -102,6 +102,14 @@ def test_silence_after_the_close_does_not_change_a_reason(fleet):
     assert fleet.monitor.list_absences(3, 5, ())[1] == {}
 
 
+def test_dashboard_counts_the_absent_boxes_that_a_manifest_does_not_name(fleet):
+    absent = {"offline": ("box-0",), "late": ("box-1",)}
+    fleet.monitor.observe_manifest(create_manifest(2, absent=absent))  # as before 0.5.0
+    counts = {"offline": 5000, "late": 1}
+    fleet.monitor.observe_manifest(create_manifest(3, absent=absent, absent_counts=counts))
+    assert [item.absent_count for item in fleet.monitor.rounds][-2:] == [2, 5001]
+
+
 def test_quiet_box_is_not_in_trouble_after_two_early_rounds(fleet):
     for number in (1, 2):
         fields = {"upload_round": number, "upload_result": "early_round"}

@@ -168,7 +168,9 @@ class FleetMonitor:
                 task_weights=manifest.task_weights,
                 commit_delay_s=manifest.commit_delay_s,
                 decided_s=self._convert_decision_time(manifest),
-                absent_count=sum(map(len, manifest.absent.values())),
+                absent_count=sum(
+                    manifest.absent_counts.values() or map(len, manifest.absent.values())
+                ),
                 decided_at=manifest.decided_at,
                 gate_accuracies=manifest.gate_accuracies,
                 canaries={
