@@ -8,6 +8,8 @@ import subprocess
 
 import psutil
 import pytest
+from aiohttp import TCPConnector, web
+from aiohttp.test_utils import RawTestServer
 
 from mirabel.box.config import BoxConfig
 from mirabel.cluster import rotation
@@ -19,6 +21,8 @@ from mirabel.cluster.provisioning import provision_fleet
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.node import Node
+from mirabel.gateway import upstream
 from mirabel.gateway.config import GatewayConfig
 from mirabel.security.credentials import read_credential, read_secret, verify_credential
 from mirabel.wire.client import RefusedError, UnavailableError, order_replicas
@@ -145,6 +149,37 @@ async def test_counts_and_uploads_survive_its_replica_and_its_own_restart(tmp_pa
             await wait_until_async(has_exact_count)
         await first.start()
         assert len((await first.decide_round(1)).updates) == 1
+
+
+@pytest.mark.cluster
+async def test_it_leaves_a_replica_whose_disk_is_faulty(tmp_path, monkeypatch):
+    faulty_urls = set()
+    monkeypatch.setattr(
+        Node,
+        "get_disk_fault",
+        lambda node: "full" if node.config.address.url in faulty_urls else None,
+    )
+    async with (
+        run_embedded_replicas(tmp_path, 3) as (fleet, *_),
+        run_gateway(fleet) as (config, _),
+    ):
+        faulty_urls.add(order_replicas(config.id, config.coordinator_urls)[0])
+        await asyncio.wait_for(fleet.send_upload(fleet.create_upload("box-a"), [config.url]), 20)
+
+
+async def test_fetch_ends_when_its_connection_is_lost_silently(monkeypatch):
+    async def send_half_of_file(request):
+        await (response := web.StreamResponse(headers={"Content-Length": "2"})).prepare(request)
+        await response.write(b"a")
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(upstream, "FETCH_PAUSE_MAX_S", 0.05)
+    async with RawTestServer(send_half_of_file) as server:
+        link = upstream.ReplicaLink([str(server.make_url(""))], "", TCPConnector)
+        fetch = asyncio.create_task(link.fetch_file("/v1/models/a", "Bearer a"))
+        done, _ = await asyncio.wait([fetch], timeout=10)
+        await link.close()
+    assert isinstance(done.pop().exception(), TimeoutError)
 
 
 @pytest.mark.cluster

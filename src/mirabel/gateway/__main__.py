@@ -59,7 +59,8 @@ async def _serve_until_parent_exits(settings: ProcessSettings) -> None:
             serve_sockets(application, sockets, server_context, settings.process_count)
         )
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        stack.callback(tasks.create_task(gateway.run(link.fail_over)).cancel)
+        fail_over = link.fail_over if len(urls) > 1 else None
+        stack.callback(tasks.create_task(gateway.run(fail_over)).cancel)
         await channel.serve_calls(relay)
 
 

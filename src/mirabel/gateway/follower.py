@@ -91,15 +91,17 @@ class FleetFollower:
     def has_fresh_view(self) -> bool:
         return time.monotonic() < self._lease_end_s
 
-    async def follow_replica(self, on_failure: Callable[[], None] = lambda: None) -> None:
-        """Forever. `on_failure` is called when the replica is unreachable or is not ready."""
+    async def follow_replica(self, fail_over: Callable[[], None] | None = None) -> None:
+        """Forever. `fail_over` selects the next replica, if this gateway has more than one."""
         while True:
             for delay_s in generate_backoffs(VIEW_INTERVAL_S / 10, 2 * VIEW_INTERVAL_S):
                 with contextlib.suppress(*EXPECTED_ERRORS):
                     view = await self._fetch_view(is_waiting=True)
-                    if not (view.waiting_reason or view.access_error):
+                    should_leave = fail_over is not None and view.prefers_peer
+                    if not (view.waiting_reason or view.access_error or should_leave):
                         break
-                on_failure()
+                if fail_over is not None:
+                    fail_over()
                 await asyncio.sleep(delay_s)
 
     async def refresh_view(self) -> None:

@@ -28,9 +28,9 @@ class Gateway:
         application.router.add_get(STREAM_PATH, self._streams.serve_stream, allow_head=False)
         application.on_shutdown.append(abort_streams)
 
-    async def run(self, on_upstream_failure: Callable[[], None] = lambda: None) -> None:
+    async def run(self, fail_over: Callable[[], None] | None = None) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.follower.follow_replica(on_upstream_failure))
+            tasks.create_task(self.follower.follow_replica(fail_over))
             tasks.create_task(self._reports.send_batches())
             tasks.create_task(self._streams.push_directives())
 

@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 REPLY_TIMEOUT_S = PAUSE_DURATION_MAX_S + VIEW_INTERVAL_S
 BODY_TIMEOUT_S = 30.0  # the first view has every enrolled box
+FETCH_PAUSE_MAX_S = 10.0  # every box waits for one fetch, whose connection may be lost silently
 
 
 class ReplicaLink:
@@ -53,11 +54,10 @@ class ReplicaLink:
 
     def fail_over(self) -> None:
         """This ends the requests in progress, which a silent replica would hold for ever."""
-        if len(self._urls) > 1:
-            self._urls.append(self._urls.pop(0))
-            session, self._session = self._session, create_session(self._create_connector())
-            self._closings.add(closing := asyncio.create_task(session.close()))
-            closing.add_done_callback(self._closings.remove)
+        self._urls.append(self._urls.pop(0))
+        session, self._session = self._session, create_session(self._create_connector())
+        self._closings.add(closing := asyncio.create_task(session.close()))
+        closing.add_done_callback(self._closings.remove)
 
     @contextlib.asynccontextmanager
     async def send_request(
@@ -87,8 +87,16 @@ class ReplicaLink:
         return msgspec.msgpack.decode(body, type=dict[str, UploadStatus])
 
     async def fetch_file(self, path: str, authorization: str) -> tuple[str, Bytes]:
-        async with self.send_request("GET", path, {hdrs.AUTHORIZATION: authorization}) as reply:
-            return reply.headers.get(hdrs.ETAG, "").strip('"'), await reply.read()
+        chunks, loop = [], asyncio.get_running_loop()
+        async with (
+            asyncio.timeout(FETCH_PAUSE_MAX_S) as timeout,
+            self.send_request("GET", path, {hdrs.AUTHORIZATION: authorization}) as reply,
+        ):
+            async for chunk in reply.content.iter_any():
+                chunks.append(chunk)
+                if not timeout.expired():
+                    timeout.reschedule(loop.time() + FETCH_PAUSE_MAX_S)
+        return reply.headers.get(hdrs.ETAG, "").strip('"'), b"".join(chunks)
 
     async def _call_replica(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """A refusal concerns the gateway's own credential, so a box must not take it for final."""

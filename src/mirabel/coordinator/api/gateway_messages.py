@@ -89,6 +89,7 @@ class FleetView(Message, frozen=True, kw_only=True):
     lease_s: float  # from the time of the request
     access_error: str | None  # why the replica accepts no credential
     waiting_reason: str | None  # why boxes should report elsewhere
+    prefers_peer: bool = False  # the replica takes no uploads, and another one does
     identities: tuple[Identity | Refusal, ...] = ()  # for `ViewRequest.authorizations`
     round: OpenRound | None = None
     offer: Offer | None = None

@@ -38,6 +38,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.protocol.replica import index_statuses
+from mirabel.coordinator.replication.health import accepts_uploads
 from mirabel.security.credentials import (
     AuthenticationError,
     AuthorizationError,
@@ -186,6 +187,7 @@ class GatewayRoutes:
             lease_s=max(lease_end_s - loop.time(), 0.0),
             access_error=access_error,
             waiting_reason=reason or offer_error,
+            prefers_peer=self._prefers_peer(),
             round=open_round,
             offer=offer if offer_number != cursor.offer_number else None,
             generations={
@@ -198,6 +200,12 @@ class GatewayRoutes:
             },
             held_box_ids=held_ids if held_checksum != cursor.held_checksum else None,
         )
+
+    def _prefers_peer(self) -> bool:
+        if self._node.get_disk_fault() is None:
+            return False
+        heartbeats = (state.heartbeat for state in self._node.peers.states.values())
+        return any(item and accepts_uploads(item) for item in heartbeats)
 
     async def _update_offer(self, head: Head) -> None:
         node, version = self._node, head.current
