@@ -77,6 +77,18 @@ With the handoff, a flood of 300 x 2 MB over TLS took the servers 17 and 19 CPU 
 [The manual](../docs/gateways.md#capacity) has the runs at 20,000 and 50,000 boxes. The servers spend 5 to 8 CPU ms on a box in a round, against 40 in 0.4.0, most of which was the upload that
 [cohorts](cohorts.md) now spare. That is still several times the prototype's cost. In one profile of a steady state, a third of a gateway's interpreter time was the report's row.
 
+Twice the gateways, each of one process and apart from the replicas, with twice the boxes (`full_fleet --gateways N --faults none`, one run each). None was driven to its limit.
+
+| Gateways, boxes | Cores | Busiest gateway, in cores | All replicas | On 99% after the commit |
+| --- | --- | --- | --- | --- |
+| 2, 8,000 | 24, shared | 0.28 | 0.40 | 0.77 s |
+| 4, 16,000 | The same | 0.27 | 0.47 | 0.74 s |
+| 2, 6,000 | 4 for servers, 4 for boxes | 0.26 | 0.39 | 0.86 s |
+| 4, 12,000 | The same, which the delivery fills | 0.26 | 0.47 | 1.78 s |
+
+15,000 boxes that start within a minute and each download 2 MB all had it after 60.1 s, with 3.4 of the servers' 4 cores busy. A second round of 50,000 with no fault took 6.5 s
+to reach 99%, and the boxes with a drift were no earlier. The emulator's event loops lagged by 1.9 s in both such rounds, so the gateways' own limit is not known.
+
 ## Wrong guesses
 
 - **A timeout ended the stream**, so that a late answer could not pass for the next. On a host with ten times more runnable threads than cores, 50,000 boxes then failed
