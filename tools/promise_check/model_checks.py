@@ -1,7 +1,10 @@
 """What each committed model holds and who may get it: updates, commands, canaries and privacy."""
 
+import dataclasses
+import itertools
 import math
 from collections import Counter
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -32,6 +35,20 @@ def holds_updates(export: Export, parent: Export, updates: list[dict], round_num
     return bool(is_proportional and np.abs(change[weights == 0]).max() <= _MARKER_NOISE_MAX)
 
 
+def generate_merged_parents(
+    parents: list[Export], base: Export, updates: list[dict], audiences: dict[str, set[str]]
+) -> Iterator[Export]:
+    """Yield each mean in which every box has a public parent, or a private model of its own."""
+    weights = [item["weight"] for item in updates]
+    own_markers = [
+        [m.markers for m in base.variants.values() if item["box_id"] in audiences.get(m.digest, ())]
+        for item in updates
+    ]
+    for parent in (item for item in parents if item and item.digest not in audiences):
+        for markers in itertools.product(*([parent.markers, *items] for items in own_markers)):
+            yield dataclasses.replace(parent, markers=np.average(markers, axis=0, weights=weights))
+
+
 def check_steps(history: History, exports: dict[int, Export], result: Result) -> None:
     """Each model of a round is its parent plus its listed updates. A small step stays private."""
     audiences: dict[str, set[str]] = {}  # by digest, the boxes that may get a private model
@@ -53,6 +70,11 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
                 continue
             if record.get("canary_tag"):
                 result.add_violation("P4 counted_in_canary", text)
+            contributor_ids = {item["box_id"] for item in updates if item["weight"] > 0}
+            if variant and len(contributor_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
+                merged = generate_merged_parents(parents, base, updates, audiences)
+                if any(holds_updates(export, item, updates, number) for item in merged):
+                    continue
             parents = [p for p in parents if p and holds_updates(export, p, updates, number)]
             if not parents:
                 result.add_violation("P4 weights_differ_from_manifest", text)
@@ -60,7 +82,6 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
                 continue  # every update was zero, so there is no step to disclose
             limits = [audiences[item.digest] for item in parents if item.digest in audiences]
             limits = limits[:1] if len(limits) == len(parents) else []
-            contributor_ids = {item["box_id"] for item in updates if item["weight"] > 0}
             if len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
                 limits.append(contributor_ids)
             if limits:
