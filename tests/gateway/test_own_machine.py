@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import dataclasses
 import signal
+import socket
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -21,6 +23,7 @@ from mirabel.cluster.provisioning import provision_fleet
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.api.gateway_messages import LEASE_DURATION_S
 from mirabel.coordinator.node import Node
 from mirabel.gateway import upstream
 from mirabel.gateway.config import GatewayConfig
@@ -106,7 +109,9 @@ async def test_box_needs_no_other_address_and_nothing_else_is_served(tmp_path):
         # A paused gateway cannot hear of the revocation, so the command outwaits its lease.
         (child,) = process.children()
         child.send_signal(signal.SIGSTOP)
+        paused_s = time.monotonic()
         await asyncio.to_thread(replica.operator.revoke_box, "box-a")
+        assert time.monotonic() - paused_s > LEASE_DURATION_S / 2
         reporting = asyncio.create_task(box.send_report())
         await asyncio.sleep(0.05)
         child.send_signal(signal.SIGCONT)
@@ -165,6 +170,19 @@ async def test_it_leaves_a_replica_whose_disk_is_faulty(tmp_path, monkeypatch):
     ):
         faulty_urls.add(order_replicas(config.id, config.coordinator_urls)[0])
         await asyncio.wait_for(fleet.send_upload(fleet.create_upload("box-a"), [config.url]), 20)
+
+
+async def test_failover_ends_a_request_that_is_still_connecting():
+    with socket.create_server(("127.0.0.1", 0)) as paused:  # it completes no TLS handshake
+        paused.setblocking(False)
+        url = f"https://127.0.0.1:{paused.getsockname()[1]}"
+        link = upstream.ReplicaLink([url, url], "", TCPConnector)
+        request = asyncio.create_task(link.send_request("GET", "/", {}).__aenter__())
+        with (await asyncio.get_running_loop().sock_accept(paused))[0]:
+            link.fail_over()
+            with pytest.raises(ConnectionError):
+                await asyncio.wait_for(request, 10)
+        await link.close()
 
 
 async def test_fetch_ends_when_its_connection_is_lost_silently(monkeypatch):

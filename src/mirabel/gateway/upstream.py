@@ -47,6 +47,7 @@ class ReplicaLink:
         self._create_connector = create_connector
         self._session = create_session(create_connector())
         self._closings: set[asyncio.Task[None]] = set()
+        self._head_timeouts: set[asyncio.Timeout] = set()  # of the requests that await a reply
         self._last_errors: dict[str, str] = {}  # by URL, so that each is logged once
 
     async def close(self) -> None:
@@ -55,6 +56,8 @@ class ReplicaLink:
     def fail_over(self) -> None:
         """This ends the requests in progress, which a silent replica would hold for ever."""
         self._urls.append(self._urls.pop(0))
+        while self._head_timeouts:  # closing the session would miss those that are connecting
+            self._head_timeouts.pop().reschedule(0)
         session, self._session = self._session, create_session(self._create_connector())
         self._closings.add(closing := asyncio.create_task(session.close()))
         closing.add_done_callback(self._closings.remove)
@@ -66,9 +69,11 @@ class ReplicaLink:
         """`path` is encoded, and may have a query."""
         try:
             url = URL(self._urls[0] + path, encoded=True)
-            async with self._session.request(
-                method, url, headers=headers, data=body, allow_redirects=False
-            ) as reply:
+            async with self._end_at_failover():
+                reply = await self._session.request(
+                    method, url, headers=headers, data=body, allow_redirects=False
+                )
+            async with reply:
                 yield reply
         except aiohttp.ClientError as error:
             raise ConnectionError(f"the replica did not answer: {error}") from None
@@ -97,6 +102,19 @@ class ReplicaLink:
                 if not timeout.expired():
                     timeout.reschedule(loop.time() + FETCH_PAUSE_MAX_S)
         return reply.headers.get(hdrs.ETAG, "").strip('"'), b"".join(chunks)
+
+    @contextlib.asynccontextmanager
+    async def _end_at_failover(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._head_timeouts.add(timeout)
+                yield
+        except TimeoutError:
+            if not timeout.expired():  # the sender's body has stalled
+                raise
+            raise ConnectionError("the gateway has left its replica") from None
+        finally:
+            self._head_timeouts.discard(timeout)
 
     async def _call_replica(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """A refusal concerns the gateway's own credential, so a box must not take it for final."""
