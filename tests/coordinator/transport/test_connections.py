@@ -130,7 +130,8 @@ async def test_idle_anonymous_connections_do_not_lock_out_a_new_client(monkeypat
 
 
 async def test_a_client_that_reads_no_reply_is_disconnected(monkeypatch):
-    def is_reset():
+    async def is_reset():
+        await asyncio.sleep(0.6)  # each segment from the client restarts the kernel's probe timer
         writer.write(b"\r\n")
         return writer.is_closing()
 
