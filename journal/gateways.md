@@ -89,6 +89,18 @@ Twice the gateways, each of one process and apart from the replicas, with twice 
 15,000 boxes that start within a minute and each download 2 MB all had it after 60.1 s, with 3.4 of the servers' 4 cores busy. A second round of 50,000 with no fault took 6.5 s
 to reach 99%, and the boxes with a drift were no earlier. The emulator's event loops lagged by 1.9 s in both such rounds, so the gateways' own limit is not known.
 
+## What an independent test found
+
+Real processes ran in network namespaces, with gateways on machines of their own. Each fault has a test in `tests/gateway` or `tests/coordinator/monitoring`.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| With a paused replica, 3 of 10 rounds committed 14 to 15 s late and omitted an update | Closing a session spares a connection that is still being opened | A failover ends those requests too: 10 of 10 rounds whole, within 0.3 s |
+| No update counted while the followed replica's disk was full | That replica is ready, and only refuses uploads | Its view says when a peer would take them |
+| After a single replica died during a fetch, no box got that file | The shared fetch had no timeout | It ends after a pause of 10 s |
+| One batch stopped a replica, and another put control characters into `mirabel boxes` | Only its counts were checked | Statuses, ids and results are too |
+| The dashboard showed at most 300 absent boxes for each reason (found by reading) | It counted the manifest's names | It adds the manifest's counts |
+
 ## Wrong guesses
 
 - **A timeout ended the stream**, so that a late answer could not pass for the next. On a host with ten times more runnable threads than cores, 50,000 boxes then failed
