@@ -201,9 +201,11 @@ def list_timely_acceptances(history: History) -> list[Upload]:
     A command may end a round or revoke a box at any moment, and the copies are unsynced.
     """
     ends_s, decided_s = defaultdict(float), defaultdict(lambda: math.inf)
-    for view in history.replica_views:
+    # A restarted replica shows a whole period until it has restored the deadline.
+    for view in {(item.node_id, item.round): item for item in history.replica_views}.values():
         end_s = view.sent_s + min(view.remaining_s, _NOTICE_S) - _DEADLINE_SKEW_S
         ends_s[view.round] = max(ends_s[view.round], end_s)
+    for view in history.replica_views:
         decided_s[view.round - 1] = min(decided_s[view.round - 1], view.received_s)
     kills = [f for f in history.faults if f.kind in ("kill", "terminate", "kill_main")]
     kills = [fault for fault in kills if fault.node_id.startswith("coord")]
