@@ -9,31 +9,30 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | --- | --- |
 | A box admits only what it can answer in time, and trains with the rest | [Admission](serving-scheduler.md), [the refusal budget](refusal-budget.md) |
 | A user's PyTorch model is served as it computes each row alone, in INT8 where that pays | [Certified graphs](certified-graphs.md), [the runtime](model-runtime.md), [INT8](int8-by-default.md) |
+| A box uses all its cores under one plan | [Workers](one-worker-per-core.md), [the common path](serving-common-path.md) |
 | A drift gets its own variant, and an early commit | [Variants](variants.md), [grouping](variant-grouping.md), [influence](bounded-influence.md), [early commits](early-commits.md) |
 | A camera's inputs find its drift and its variant, and boxes learn it without labels | [Signatures](input-signatures.md), [alignment](alignment.md), [augmentation](augmentation.md) |
 | A label names its frame by a token that is never issued twice | [Label tokens](label-tokens.md), [stored frames](stored-frames.md) |
-| Only a counted update uses up a label | [Label use](label-use.md) |
+| Only a counted update uses up a label, and single labels add up | [Label use](label-use.md), [pooled steps](pooled-steps.md) |
 | No box sees a step of fewer than three boxes, unless the operator says so | [Small steps](small-steps.md) |
 | Large models train only scales, shifts and heads | [Scales](scales.md), [the codec](update-codec.md) |
 | One controller splits leftover compute between tasks | [The controller](controller.md) |
 | A round is one compare-and-swap, and a receipt follows the commit | [The protocol](round-protocol.md), [the close and the receipt](close-and-receipt.md) |
+| Gateways push versions, and only a cohort trains | [Gateways](gateways.md), [cohorts](cohorts.md) |
 | No node trusts its own disk after a restart | [The replicas' own copy](own-copy.md), [boxes](box-boot-rule.md) |
 | Stored data opens for ever, and only the previous release runs beside this one | [Compatibility](compatibility.md) |
 
-Every entry follows, by subject.
+The other entries follow, by subject.
 
 ## Serving
 
-- [Admission and the just-enough reservation](serving-scheduler.md)
 - [One serving core, and a box that is short of CPU time](serving-core.md)
 - [A scheduler that forgets, and images that are decoded after admission](short-memory.md)
 - [Replay of the metered device, and shedding on a crowded host](replay-and-shedding.md)
-- [Buying training time with refusals](refusal-budget.md)
 - [Why a real-time server still stalls](stalls.md)
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
-- [The common request's path](serving-common-path.md)
 - [1,000 boxes on 32 cores](thousand-boxes.md)
 - [Priorities and shorter deadlines](request-priorities.md)
 - [JPEG and PNG requests](encoded-images.md)
@@ -42,10 +41,7 @@ Every entry follows, by subject.
 
 ## Models and data
 
-- [Serving a user's PyTorch model](model-runtime.md)
-- [A module is served as it computes each row alone](certified-graphs.md)
 - [What is served is the named weights](served-weights.md)
-- [INT8 by default, where it pays](int8-by-default.md)
 - [Version 1, and tasks that are not classifications](version-1-and-task-kinds.md)
 - [When a model needs `--force`](model-quality.md)
 - [A label means one thing](reading-labels.md)
@@ -57,43 +53,28 @@ Every entry follows, by subject.
 - [Re-centring the first layer at a drift](recentering.md)
 - [From the average to the next version](server-step.md)
 - [How much each update counts](aggregation-weights.md)
-- [Training only scales, shifts and heads](scales.md)
 - [Adaptation between commits](adaptation.md)
 - [A drift on boxes with few labels and idle compute](quiet-boxes.md)
-- [Early commits](early-commits.md)
-- [Augmenting version 1](augmentation.md)
-- [Learning a drift without labels](alignment.md)
-- [Inputs raise the alarm and choose the variant](input-signatures.md)
-- [Variants inside a version](variants.md)
 - [Which rules of variants to keep](variant-rules.md)
-- [Bounding one box's influence on a variant](bounded-influence.md)
-- [Grouping boxes by drift](variant-grouping.md)
-- [The task weight controller](controller.md)
-- [Quantised updates and deltas](update-codec.md)
 
 ## The box
 
 - [The agent and the trainer](box-processes.md)
 - [One agent and one trainer for the real and the simulated box](box-state-machines.md)
-- [Never serving an older version](box-boot-rule.md)
 - [A box that hangs, cannot write its floor, or has no clock](box-recovery.md)
 - [A box's memory](box-memory.md)
 - [The label path](label-path.md)
-- [Label tokens](label-tokens.md)
-- [When a label is used up](label-use.md)
-- [Frames on disk for late labels](stored-frames.md)
 - [Reports, upload timing and retries](cellular-transfers.md)
 - [Variants within 400 kB a round](variant-downloads.md)
 
 ## Rounds and storage
 
-- [The round protocol and recovery](round-protocol.md)
 - [The receipt follows the commit](close-and-receipt.md), which supersedes the next two
 - [Receipts after an fsync, or from memory](receipts-after-fsync.md)
 - [A register of receipts](receipt-register.md)
 - [The upload data path](upload-data-path.md)
 - [6,000 boxes on slow links, and what a replica does when it is overloaded](slow-uplinks.md)
-- [Worker processes for TLS and transfers](worker-processes.md)
+- [Worker processes](worker-processes.md), which gateways replaced
 - [Summing updates as they arrive](running-sums.md)
 - [No input may stop the rounds](commands-and-closes.md)
 - [Variants in the head, and 90 days of manifests](versions-and-history.md)
@@ -114,9 +95,7 @@ Every entry follows, by subject.
 
 ## Security and upgrades
 
-- [Steps of fewer than three boxes](small-steps.md)
 - [Recording a credential's change before it is sent](credential-intents.md)
-- [What a release stays compatible with](compatibility.md)
 
 ## Test tools
 

@@ -1,7 +1,40 @@
 # 1,000 boxes on 32 cores
 
 **Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
-[The manual](../docs/performance.md#1000-boxes) has the command, and the six runs at 94e1c9be. This entry has the earlier ones.
+[The manual](../docs/performance.md#1000-boxes) has the command. This entry has every series, the latest first.
+
+## 30856649 and 0.4.0
+
+`surge_and_flood` ran with 1,000 real boxes and 9.45 million requests on 32 EPYC vCPUs, in this order. eedcd8e is 0.4.0. 30856649 lost no request.
+CPU figures are over the surge, in µs per answer.
+
+| Commit | Late | vCPU-seconds withheld | Server | Agent | Generator | Idle | Rounds and refusals |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| eedcd8e | 281,305, and 32,960 lost | 817 | | | | | |
+| 30856649 | 520 | 223 | 186 | 38 | 55 | 6.9% | Round 1 counted 51, with 286 late; round 2 was skipped |
+| eedcd8e | 3 | 19 | 218-225 | 22 | | 3-4% | Two were skipped; the third counted 234 |
+| 30856649 | 3 | 86 | 181 | 39 | 53 | 4.9% | Round 1 counted 255, with 55 late; round 2 was skipped |
+| eedcd8e | 17,024 | 118 | | | | | 14-35% of the surge's requests were refused |
+| 30856649 | 0 | 11 | 172 | 39 | 50 | 8.9% | They counted 300 and 97, and committed after 2.5 and 2.8 s |
+
+The withheld time differs too much between runs for the late counts to compare the commits alone.
+
+## 94e1c9be and 0.4.0
+
+Real boxes on 32 shared EPYC vCPUs get 9.5 million requests in 110 s: 92,500/s in the surge, with a drift and a flood of 2 MB uploads in
+which the leader crashes. The two releases ran alternately. The ranges are over the surge's intervals of 20 s.
+
+| Release | Late | Refused | Server's µs per request | Idle CPU | vCPU time withheld | Updates counted in the first commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 94e1c9be | 6 | 0.1-1.0% | 192-223 | 0-3% | 1.0-1.9% | 21 |
+| 94e1c9be | 0 | 0.1-0.7% | 192-217 | 0-3% | 0.6-1.0% | 107 |
+| 94e1c9be | 0 | 0.1% | 170-185 | 3-11% | 0-0.4% | 228 |
+| 0.4.0 | 20,339 | 16-21% | 216-221 | 2-3% | 4.1-5.2% | 148 |
+| 0.4.0 | 625 | 0.1-1.5% | 218-228 | 3-4% | 0.3-1.2% | 91 |
+| 0.4.0 | 17,166 | 2-36% | 223-227 | 0-3% | 1.0-2.2% | 395 |
+
+**The surge fills the machine, so trainers and agents starve.** Every run committed once and skipped its other rounds, and with 94e1c9be,
+175 to 733 updates were late for the first round. While the hypervisor withheld 10% or more, both collapsed.
 
 ## An intermediate commit, a6a6d28c
 
