@@ -504,7 +504,8 @@ class CoordinatorClient:
         url = self.urls[(self.urls.index(attempt.url) + 1) % len(self.urls)]
         if round_trip_s > CONGESTED_ROUND_TRIP_S and url != attempt.url == self.current_url:
             with contextlib.suppress(TimeoutError, UnavailableError, RefusedError):
-                await asyncio.wait_for(self._get(f"{url}/v1/health", Health), round_trip_s)
+                async with asyncio.timeout(round_trip_s):
+                    await self._get(f"{url}/v1/health", Health)
                 self.fail_over_from(attempt.url)
                 attempt.return_count = RETURN_COUNT_MAX  # its queue drains once boxes have left
                 return True

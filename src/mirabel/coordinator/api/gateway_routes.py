@@ -124,7 +124,8 @@ class GatewayRoutes:
         )
         if request.is_waiting and is_current:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_news.wait(), VIEW_INTERVAL_S)
+                async with asyncio.timeout(VIEW_INTERVAL_S):
+                    await self._has_news.wait()
         identities = await self._verify_boxes(request.authorizations)
         await asyncio.gather(*map(self._check_report, request.reports))
         if request.reads_head:

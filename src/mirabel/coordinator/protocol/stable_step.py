@@ -73,6 +73,7 @@ class StableStep:
 
     async def _wait_for_gate(self) -> bool:
         try:
-            return await asyncio.wait_for(self.is_gated.wait(), _GATE_TIMEOUT_S)
+            async with asyncio.timeout(_GATE_TIMEOUT_S):
+                return await self.is_gated.wait()
         except TimeoutError:
             return False

@@ -158,8 +158,9 @@ class ProcessController:
                     if not isinstance(node, BoxNode):
                         return
                     writer.write(b"GET /v2/health/live HTTP/1.1\r\nHost: box\r\n\r\n")
-                    if await asyncio.wait_for(reader.read(1), _TIMEOUT_S):
-                        return
+                    async with asyncio.timeout(_TIMEOUT_S):
+                        if await reader.read(1):
+                            return
             await asyncio.sleep(_POLL_INTERVAL_S)
         log_file = self._cluster.layout.get_log_file(node.id)
         raise OperationError(f"{node.id} did not restart within {_TIMEOUT_S:g} s; see {log_file}")
