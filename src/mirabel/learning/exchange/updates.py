@@ -57,7 +57,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     # Of the frames that it learned from, if they have drifted; see `learning.variants.signatures`.
     signature: Annotated[bytes, msgspec.Meta(max_length=256)] = b""
     is_late: bool = False  # its labels are for a drift that has ended on this box
-    invitation_probability: Probability = 1.0  # see `scheduling.cohorts`
+    invitation_probability: Probability = 1  # see `scheduling.cohorts`; an integer takes one byte
     is_pooled: bool = False  # see `learning.training.pooled_steps`
 
     @property
