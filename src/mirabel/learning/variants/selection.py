@@ -32,6 +32,8 @@ _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
 # For a stable model that still errs as in the drift. Hundreds of boxes try it on a young variant.
 _REVOKING_Z_SCORE_MIN = 2.6
+# Two consecutive ties move a box. In a longer series of trials than this, two occur by chance.
+_SHORT_SERIES_TRIAL_COUNT = 6
 _EARLY_Z_SCORE_MIN = 2.0  # of a trial that is repeated as labels arrive
 _TRIAL_SCORE_MIN = 9.0  # above an alarm's, since any model may win on the rows of a false one
 _TRIAL_TIMEOUT_S = 6.0
@@ -104,8 +106,9 @@ class VariantSelector:
         self._reset_trials(-math.inf)
 
     def _reset_trials(self, now_s: float) -> None:
-        self._tied_variants = set[int]()  # with the served one, in the last routine trial
+        self._tie_counts: dict[int, int] = {}  # consecutive, with the served one in routine trials
         self._beaten_variants = set[int]()  # those that lost any trial to it
+        self._series_trial_count = 0  # since a trial last moved the box
         self._stable_lost_at_s = now_s  # at a switch, or in a trial
         self._tried_tasks: tuple[int, ...] = ()  # whose present alarm has had a trial
         self._tried_at_s, self._untried_label_count = now_s, 0  # of drifted tasks, since then
@@ -308,12 +311,16 @@ class VariantSelector:
             return
         self._beaten_variants |= {item.variant for item in scores if item.z_score <= -_Z_SCORE_MIN}
         tied = {item.variant for item in scores if item.z_score >= 0 and not self._tried_tasks}
-        tied_twice, self._tied_variants = tied & self._tied_variants, tied
+        self._tie_counts = {variant: self._tie_counts.get(variant, 0) + 1 for variant in tied}
+        self._series_trial_count += 1
+        tie_count_min = 2 if self._series_trial_count <= _SHORT_SERIES_TRIAL_COUNT else 3
+        equal = {variant for variant, count in self._tie_counts.items() if count >= tie_count_min}
         if STABLE in trial.variants and STABLE not in tied:
             self._stable_lost_at_s = now_s
         z_score_min = _JOINING_Z_SCORE_MIN if self.variant == STABLE else _Z_SCORE_MIN
-        if winners := [s for s in scores if s.z_score >= z_score_min or s.variant in tied_twice]:
+        if winners := [s for s in scores if s.z_score >= z_score_min or s.variant in equal]:
             best = min(winners, key=lambda score: score.error_rate)
+            self._series_trial_count = 0
             self._request_variant(best.variant, trial, "labels", now_s)
 
     def _review_inputs(self, now_s: float) -> None:
