@@ -126,3 +126,13 @@ BLIND_DRIFTS: dict[str, Callable[[Images, np.random.Generator], Images]] = {
     "lens_tilt": add_lens_tilt,
     "stuck_data_bit": add_stuck_data_bit,
 }
+
+
+def adapt_drift(drift):
+    """Return `drift` as a function of one frame with values from 0 to 1."""
+    return lambda frame, generator: (
+        drift(quantize_pixels(255 * frame)[None], generator)[0] / np.float32(255)
+    )
+
+
+BLIND_FRAME_DRIFTS = {f"blind_{name}": adapt_drift(drift) for name, drift in BLIND_DRIFTS.items()}

@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 
 import mirabel
+from benchmarks.photographs.blind_drifts import BLIND_FRAME_DRIFTS
 from benchmarks.photographs.further_drifts import FURTHER_DRIFTS, SIDE, X, Y
 from benchmarks.photographs.ordinary_fedavg import Network
 from mirabel.harness.data.drawing import quantize_images
@@ -39,7 +40,7 @@ from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.detection import CERTAIN_SCORE
 
-DRIFTS = {"none": lambda frame, _generator: frame, **PHOTOGRAPH_DRIFTS, **FURTHER_DRIFTS}
+DRIFTS = {"none": lambda frame, _: frame} | PHOTOGRAPH_DRIFTS | FURTHER_DRIFTS | BLIND_FRAME_DRIFTS
 # Nine frames in ten have these labels, on every box.
 CROWDS = {"crowd0": (1, 4, 2), "crowd1": (6, 0, 4), "crowd2": (8, 2, 0), "crowd3": (3, 3, 5)}
 CLASS_COUNTS = (10, 5, 6)

@@ -16,6 +16,7 @@ import av
 import numpy as np
 from PIL import Image
 
+from benchmarks.photographs.blind_drifts import BLIND_FRAME_DRIFTS
 from benchmarks.photographs.further_drifts import FURTHER_DRIFTS
 from mirabel.harness.data.drawing import quantize_images
 from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS
@@ -93,7 +94,7 @@ def measure_drifts(
         print(f"    {name}: {len(delays_s)} of {len(cameras)} cameras{longest}")
 
 
-def measure_mosaics(path: Path, camera_count: int, hours: float, seed: int) -> None:
+def measure_mosaics(path: Path, drifts: dict, camera_count: int, hours: float, seed: int) -> None:
     source, generator = MosaicSource(path, SIDE, seed), np.random.default_rng(seed)
     gate, _ = source.draw_examples(Part.VALIDATION, 0, REFERENCE_FRAME_COUNT)
     reference, alarm_count, cameras = create_reference(describe_frames(gate).statistics), 0, []
@@ -103,7 +104,7 @@ def measure_mosaics(path: Path, camera_count: int, hours: float, seed: int) -> N
         alarm_count += count_onsets(list_alarms(reference, day))
         cameras.append(frames[: 12 * TICK_FRAME_COUNT])
     print(f"mosaics: {alarm_count} false alarms in {hours:g} hours of {camera_count} cameras")
-    measure_drifts(reference, cameras[:8], PHOTOGRAPH_DRIFTS | FURTHER_DRIFTS, generator)
+    measure_drifts(reference, cameras[:8], drifts, generator)
 
 
 def measure_clips(paths: list[Path], seed: int) -> None:
@@ -131,10 +132,14 @@ def main() -> None:
     parser.add_argument("--cameras", type=int, default=20)
     parser.add_argument("--hours", type=float, default=20)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--blind", action="store_true", help="use the held-out drifts on mosaics")
     arguments = parser.parse_args()
     if arguments.clips:
         measure_clips(arguments.clips, arguments.seed)
-    measure_mosaics(arguments.photographs, arguments.cameras, arguments.hours, arguments.seed)
+    drifts = BLIND_FRAME_DRIFTS if arguments.blind else PHOTOGRAPH_DRIFTS | FURTHER_DRIFTS
+    measure_mosaics(
+        arguments.photographs, drifts, arguments.cameras, arguments.hours, arguments.seed
+    )
 
 
 if __name__ == "__main__":
