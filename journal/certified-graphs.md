@@ -100,8 +100,13 @@ trained in batches, 193 served by it and trained row by row, and 75 served by Py
   and the probes of extreme rows are deleted. Only the built-in perceptron gets batches.
 - The digest missed a changed threshold in a `torch.jit.script` function, which an export inlines: the old graph was served. A dispatch mode now
   shows the recorder those calls. Digests of ordinary modules are unchanged.
-- State was checked only at certification, and only on noise. Every load without a graph now checks it, and every pass compares the module's
-  attributes and tensor revisions with a snapshot. After a write that the probes did not show to be harmless, each row gets a fresh module.
+- State was checked only at certification, and only on noise. Every load without a graph now checks it, and every call starts from a snapshot of the module's attributes and
+  containers. Comparing attributes and PyTorch's write counts, with what the probes wrote exempt, missed four forms: a write through `.data`, one through NumPy,
+  a list four levels deep, and an attribute that every pass writes and only a bright frame reads. Tensors are now compared by CRC-32C after each pass (6 ms for
+  45 MB; zlib's CRC took 19 and BLAKE3 11), and after a write each row gets a fresh module. A cache is filled again in each pass. In all, a pass of four 64 px rows took 0.96 to 1.37 times as long (15 timm networks forced onto PyTorch, one run on busy cores).
+- A compiled C++ extension that wrote to an activation got the wrong graph in two cases: it was added after certification, or the module caught its error in the capture.
+  A checksum of each activation would miss a write that the probe does not trigger. The trace marks activations copy-on-write instead, and PyTorch removes the mark whenever it
+  gives out a writable pointer. Such a module gets no graph, no `vmap` and no batches. None of the 15 networks is one.
 - A server still imports PyTorch, to compare each version with the module. `runtime/certificates.py` runs a stored
   graph without it.
 

@@ -1,8 +1,11 @@
 """A model stores its certified graph, and models that earlier releases stored keep working."""
 
+import contextlib
+import ctypes
 import json
 import subprocess
 import sys
+import types
 import warnings
 
 import numpy as np
@@ -141,9 +144,28 @@ def compile_function(function):
     return lambda x: compiled(x)
 
 
+def brighten_in_memory(x):
+    """Writes as a C++ extension does, with no call that PyTorch dispatches."""
+    y = x * 1
+    capsule = torch.utils.dlpack.to_dlpack(y)
+    exporter = types.SimpleNamespace(__dlpack__=lambda **_: capsule)
+    array = np.from_dlpack(exporter)
+    values = (ctypes.c_float * array.size).from_address(array.ctypes.data)
+    values[:] = [4 * value if value < -1 else value for value in values]
+    return y
+
+
+def brighten_in_memory_if_possible(x):
+    with contextlib.suppress(RuntimeError):
+        return brighten_in_memory(x)
+    return x * 1
+
+
 @pytest.mark.parametrize(
     ("stored_function", "function"),
     [
+        (lambda x: x * 1, brighten_in_memory),
+        (brighten_in_memory_if_possible, brighten_in_memory_if_possible),
         (lambda x: x, brighten_rows(-1)),
         (brighten_rows(-9), brighten_rows(-1)),
         (brighten_rows(torch.tensor(-9.0)), brighten_rows(torch.tensor(-1.0))),

@@ -21,7 +21,9 @@ def create_backbone(function):
             self.gain = torch.nn.Parameter(torch.ones(3))
             self.register_buffer("mean", torch.zeros(3))
             self.stored = None
-            self.tracker = types.SimpleNamespace(offsets={"bright": torch.zeros(3)})
+            self.tracker = types.SimpleNamespace(
+                offsets={"bright": torch.zeros(3)}, history=[[[[]]]]
+            )
 
         def forward(self, inputs):
             return self.gain * function(self, inputs)
@@ -123,8 +125,45 @@ def add_previous_row(module, inputs):
     return inputs if previous is None else inputs + previous
 
 
+def remember_through_data(module, inputs):
+    offset = module.mean.clone()
+    if inputs.max() > 7:
+        module.mean.data.add_(1)
+    return inputs + offset
+
+
+def remember_in_a_parameter(module, inputs):
+    gain = module.gain.clone()
+    if inputs.max() > 7:
+        module.gain.detach().numpy()[:] *= 2
+    return inputs * gain / module.gain
+
+
+def add_previous_row_to_bright_rows(module, inputs):
+    """Every probe writes the attribute, and none reads it."""
+    previous, module.stored = module.stored, inputs
+    return inputs if inputs.max() <= 7 or previous is None else inputs + previous
+
+
+def remember_in_a_deep_container(module, inputs):
+    history = module.tracker.history[0][0][0]
+    offset = len(history)
+    if inputs.max() > 7:
+        history.append(1)
+    return inputs + offset
+
+
 @pytest.mark.parametrize(
-    "function", [add_previous_row, remember_bright_rows, remember_in_an_object]
+    "function",
+    [
+        add_previous_row,
+        remember_bright_rows,
+        remember_in_an_object,
+        remember_through_data,
+        remember_in_a_parameter,
+        add_previous_row_to_bright_rows,
+        remember_in_a_deep_container,
+    ],
 )
 def test_stored_module_with_state_answers_each_row_from_its_initial_state(function):
     backbone = create_backbone(lambda module, x: function(module, x if x.sum() > 0 else -x))

@@ -1,6 +1,8 @@
 """A prepared version computes what a new module computes after `load_state_dict`."""
 
+import concurrent.futures
 import gc
+import time
 import weakref
 
 import numpy as np
@@ -217,11 +219,15 @@ def test_integer_kernels_that_differ_from_the_quantized_model_are_not_used(monke
     assert "integer kernels differ" in caplog.records[-1].reason
 
 
-def test_a_module_that_pytorch_serves_fills_its_cache_before_threads_share_it(monkeypatch):
+def test_threads_never_share_the_cache_of_a_module_that_pytorch_serves(monkeypatch):
     class CachedAlias(Alias, CachedTensor):
         def adapt(self, values):
-            cache_states.append(self.cache is not None)
-            return CachedTensor.adapt(self, values + self.alias)
+            was_filled = self.cache is not None
+            result = CachedTensor.adapt(self, values + self.alias)
+            cache = self.cache
+            time.sleep(0.005)  # another thread would reset the cache now
+            cache_states.append((was_filled, self.cache is cache))
+            return result
 
     cache_states = []
     monkeypatch.setitem(globals(), "CachedAlias", CachedAlias)
@@ -229,8 +235,9 @@ def test_a_module_that_pytorch_serves_fills_its_cache_before_threads_share_it(mo
     model.prepare(model.initialize_weights(0))
     prepared = model.prepare(draw_weights(model, 1))
     cache_states.clear()
-    prepared.compute_features(INPUTS)
-    assert cache_states == [True]
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(prepared.compute_features, [INPUTS] * 8))
+    assert cache_states == [(False, True)] * 8
 
 
 def test_the_probe_keeps_its_contrast_after_a_filter():

@@ -36,7 +36,7 @@ try:
     from mirabel.learning.runtime.torch_batching import find_batching_refusal
     from mirabel.learning.runtime.torch_export import export_graph
     from mirabel.learning.runtime.torch_state import GuardedModule
-    from mirabel.learning.runtime.torch_traces import compute_trace_digest
+    from mirabel.learning.runtime.torch_traces import Trace, trace_module
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
         count_multiply_adds,
@@ -49,6 +49,9 @@ logger = logging.getLogger(__name__)
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
 _BATCH_ERROR_MAX = 0.05  # relative; on noise, a network can amplify rounding errors
+_MEMORY_REFUSAL = (
+    "it uses a tensor's memory outside PyTorch's operators, as NumPy or an extension does"
+)
 _BLOCK_SIDE = 8
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 
@@ -130,6 +133,8 @@ class TorchBackbone:
         tensor = torch.from_numpy(self._scale_inputs(inputs))
         if is_batched and len(inputs) > 1:
             return module(tensor)
+        if len(inputs) > 1 and self._trace.uses_memory:  # it may catch the error of `vmap`
+            return torch_rows.call_in_loop(module, tensor)
         return torch_rows.call_on_rows(module, tensor)
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
@@ -176,7 +181,7 @@ class TorchBackbone:
             raise self._create_state_error("a buffer or an attribute")
         parts = (b"", graph) if isinstance(graph, str) else (graph, "")
         certificate = certificates.Certificate(
-            self._spec.input_shape, self._trace_digest, *parts, refusal
+            self._spec.input_shape, self._trace.digest, *parts, refusal
         )
         return Certification(certificates.encode_certificate(certificate), certificate.describe())
 
@@ -247,7 +252,7 @@ class TorchBackbone:
                 torch_modules.release_module(module, self._shared_modules)
                 module = self.create_module(weights)
             tensor = torch.from_numpy(self._scale_inputs(probe))
-            digests.add(compute_trace_digest(module, tensor, reads_buffers=True))
+            digests.add(trace_module(module, tensor, reads_buffers=True).digest)
             torch_modules.release_module(module, self._shared_modules)
         return len(digests) > 1
 
@@ -271,7 +276,6 @@ class TorchBackbone:
             module,
             self._run_module,
             functools.partial(self.compute_features, weights),
-            create_probe_inputs(self._spec, 2),
             self._has_state,
         )
         weakref.finalize(guarded, torch_modules.release_module, module, self._shared_modules)
@@ -296,16 +300,16 @@ class TorchBackbone:
         )
 
     @functools.cached_property
-    def _trace_digest(self) -> bytes:
+    def _trace(self) -> Trace:
         module = self.create_module(self._zero_weights)
-        digest = compute_trace_digest(module, torch.ones(1, *self._spec.input_shape))
+        trace = trace_module(module, torch.ones(1, *self._spec.input_shape))
         torch_modules.release_module(module, self._shared_modules)
-        return digest
+        return trace
 
     def _read_certificate(self, weights: Weights) -> certificates.Certificate | None:
         """Return `None` also if the module's code has changed since it was certified."""
         stored = certificates.read_certificate(weights, self._spec.input_shape)
-        if stored and stored.trace_digest != self._trace_digest:
+        if stored and stored.trace_digest != self._trace.digest:
             reason = "the module makes other PyTorch calls than the one that was certified"
             logger.warning("stored_graph_ignored", extra={"reason": reason})
             return None
@@ -333,6 +337,8 @@ class TorchBackbone:
             return self._graph
 
     def _export_graph(self, weights: Weights) -> bytes | str:
+        if self._trace.uses_memory:
+            return _MEMORY_REFUSAL
         module_weights = {name: weights[name] for name in self._zero_weights}
         module, other = map(self.create_module, (module_weights, _perturb_weights(module_weights)))
         try:
@@ -351,6 +357,8 @@ class TorchBackbone:
 
     def _find_batching_refusal(self, weights: Weights) -> str:
         """The capture of a batch does not cover one row, whose axis `squeeze()` would remove."""
+        if self._trace.uses_memory:
+            return _MEMORY_REFUSAL
         if refusal := find_batching_refusal(self.create_module(weights), self._spec.input_shape):
             return refusal
         inputs = create_probe_inputs(self._spec, 2)

@@ -1,27 +1,28 @@
-"""Serve a module so that no pass reads what an earlier one wrote to its buffers or attributes."""
+"""Serve a module so that no pass reads what an earlier one wrote to its tensors or attributes."""
 
+import logging
 import threading
 import types
 from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+import google_crc32c
 import numpy as np
 import torch
 
 from mirabel.learning.model.backbone import Array, FloatArray
 
-_DEPTH_MAX = 3  # of the containers and objects within an attribute
-_MODULE_MEMBERS = frozenset(vars(torch.nn.Module()))
-
-_Key = tuple[int, str]
-_Snapshot = dict[_Key, tuple[Any, int]]
+_HOOK_TABLES = frozenset(name for name in vars(torch.nn.Module()) if "hook" in name)
+# Other threads use these, so they are never reset.
+_SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger)
 
 
 class GuardedModule:
-    """Reuses one module until a pass writes to it, and from then on gives each row a new one.
+    """Resets a module's attributes and containers before each call.
 
-    What passes on `probes` write is exempt. The caller has checked that no later pass reads that.
+    A write to the memory of a tensor or an array cannot be undone, so after the first one each row
+    gets a new module.
     """
 
     def __init__(
@@ -29,60 +30,70 @@ class GuardedModule:
         module: Any,
         run_module: Callable[[Any, Array], FloatArray],
         run_new_module: Callable[[Array], FloatArray],
-        probes: Array,
         has_state: bool,
     ) -> None:
         self._module, self._run_module, self._run_new_module = module, run_module, run_new_module
         self._has_state = has_state
         self._lock = threading.Lock()  # a pass may keep its own values in attributes
-        run_module(module, probes[:1])  # fills its caches
-        self._snapshot = _take_snapshot(module)
-        run_module(module, probes[1:2])
-        self._exempt_keys = self._find_changes()
+        self._containers, self._arrays = _take_snapshot(module)
+        self._checksums = list(map(_compute_checksum, self._arrays))
 
     def compute_features(self, inputs: Array) -> FloatArray:
         with self._lock:
-            return self._compute_features(inputs)
-
-    def _compute_features(self, inputs: Array) -> FloatArray:
-        if not self._has_state:
-            try:
-                features = self._run_module(self._module, inputs)
-            finally:
-                self._has_state = not self._find_changes() <= self._exempt_keys
             if not self._has_state:
-                return features
-        return np.concatenate([self._run_new_module(row[None]) for row in inputs])
+                try:
+                    features = self._run_module(self._call_module, inputs)
+                finally:
+                    self._has_state = list(map(_compute_checksum, self._arrays)) != self._checksums
+                if not self._has_state:
+                    return features
+            return np.concatenate([self._run_new_module(row[None]) for row in inputs])
 
-    def _find_changes(self) -> set[_Key]:
-        old, new = self._snapshot, _take_snapshot(self._module)
-        return (old.keys() ^ new.keys()) | {
-            key
-            for key, (value, revision) in new.items()
-            if key in old and (old[key][0] is not value or old[key][1] != revision)
-        }
-
-
-def _take_snapshot(module: Any) -> _Snapshot:
-    return {
-        (index, name): (value, _get_revision(value))
-        for index, child in enumerate(module.modules())
-        for members in (vars(child), child._buffers, child._parameters)
-        for name, value in members.items()
-        if name not in _MODULE_MEMBERS
-    }
+    def _call_module(self, inputs: Any) -> Any:
+        for container, content in self._containers:
+            if _list_ids(container) != _list_ids(content):
+                container.clear()
+                fill = container.update if isinstance(container, dict | set) else container.extend
+                fill(content)
+        return self._module(inputs)
 
 
-def _get_revision(value: Any, depth: int = _DEPTH_MAX) -> int:
-    """Return a number that a write in place changes, also to what `value` contains."""
-    if torch.is_tensor(value):
-        return int(value._version ^ value.data_ptr())
-    if isinstance(value, np.ndarray):
-        return hash(value.tobytes())
-    if isinstance(value, int | float | str):
-        return hash(value)
-    if not depth or callable(value) or isinstance(value, types.ModuleType):
-        return 0
-    if not isinstance(value, list | tuple | deque | set):
-        value = (value if isinstance(value, dict) else getattr(value, "__dict__", {})).values()
-    return hash(tuple((id(item), _get_revision(item, depth - 1)) for item in [*value]))
+def _take_snapshot(module: Any) -> tuple[list[tuple[Any, Any]], list[Any]]:
+    """Return each mutable container in `module` with a shallow copy, and its tensors and arrays."""
+    containers: list[tuple[Any, Any]] = []
+    arrays, pending, visited = [], [module], set()
+    while pending:
+        item = pending.pop()
+        if id(item) in visited:
+            continue
+        visited.add(id(item))
+        if torch.is_tensor(item) or isinstance(item, np.ndarray):
+            arrays.append(item)
+        elif isinstance(item, dict):
+            containers.append((item, dict(item)))
+            pending += [value for key, value in item.items() if key not in _HOOK_TABLES]
+        elif isinstance(item, list | deque | set):
+            containers.append((item, list(item)))
+            pending += item
+        elif isinstance(item, tuple):
+            pending += item
+        elif hasattr(item, "__dict__") and not isinstance(item, _SHARED_TYPES):
+            pending.append(vars(item))
+    return containers, arrays
+
+
+def _list_ids(container: Any) -> list[int]:
+    return [
+        *map(id, container),
+        *map(id, container.values() if isinstance(container, dict) else ()),
+    ]
+
+
+def _compute_checksum(array: Any) -> tuple[int, int]:
+    """PyTorch's count of writes misses those through `.data` or NumPy, so the content counts."""
+    write_count = 0
+    if torch.is_tensor(array):
+        write_count, array = array._version, array.detach()
+        array = (array.int_repr() if array.is_quantized else array.to_dense()).contiguous()
+        array = array.flatten().view(torch.uint8).numpy()
+    return write_count, google_crc32c.value(np.ascontiguousarray(array))
