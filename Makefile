@@ -46,8 +46,8 @@ setup: .venv/.installed
 	@tools/install-etcd.sh .tools
 
 lock: .venv/.installed
-	$(BIN)/uv pip compile --quiet pyproject.toml --group dev --universal --python-version 3.11 \
-		--generate-hashes --no-header --output-file requirements.lock
+	$(BIN)/uv pip compile --quiet pyproject.toml --group dev --extra camera --extra grpc \
+		--universal --python-version 3.11 --generate-hashes --no-header --output-file requirements.lock
 
 # The tests use the CPU alone. Where pip is offered no CPU build, as on PyPI for x86-64, add
 # PyTorch's CPU index with PIP_EXTRA_INDEX_URL to save several GB.

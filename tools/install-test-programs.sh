@@ -1,11 +1,21 @@
 #!/bin/sh
 # Usage: install-test-programs.sh PREFIX
-# Installs Chromium, its driver and promtool with apt, unless they are on PATH.
+# Installs what is not on PATH: MediaMTX from conda-forge, and Chromium, its driver and promtool
+# with apt.
 set -eu
 
 sudo=
 [ "$(id -u)" -eq 0 ] || sudo=sudo
 is_missing() { ! command -v "$1" >/dev/null; }
+
+prefix=$(realpath -m "$1")
+for manager in micromamba mamba conda; do
+    if is_missing mediamtx && [ ! -x "$prefix/bin/mediamtx" ] && ! is_missing "$manager"; then
+        "$manager" create --yes --quiet --prefix "$prefix/mediamtx" \
+            --override-channels --channel conda-forge mediamtx
+        install -D "$prefix/mediamtx/bin/mediamtx" "$prefix/bin/mediamtx"
+    fi
+done
 
 is_missing chromedriver || is_missing promtool || exit 0
 if is_missing apt-get; then
@@ -19,7 +29,6 @@ if is_missing chromedriver; then
 fi
 if is_missing promtool; then
     # Installing the package would also start Prometheus as a service.
-    prefix=$(realpath -m "$1")
     directory=$(mktemp -d)
     trap 'rm -rf "$directory"' EXIT
     cd "$directory"
