@@ -96,7 +96,7 @@ async def test_box_needs_no_other_address_and_nothing_else_is_served(tmp_path):
         assert (await old_put)[0] == 200
         assert (await box.client.read_version(1)).digest == pointer.digest
 
-        for path in ("/v1/status", "/metrics", "/v1/replica/heartbeats", "/v1/gateway/view"):
+        for path in ("/v1/status", "/", "/v1/replica/heartbeats", "/v1/gateway/view"):
             assert (await replica.send_request("GET", path, url=config.url))[0] == 404
         assert (await replica.send_request("GET", "/v1/model", url=config.url))[0] == 403
         for path in ("/v1/status", "/v1/model", f"/v1/models/{pointer.digest}"):
@@ -168,7 +168,8 @@ async def test_it_leaves_a_replica_whose_disk_is_faulty(tmp_path, monkeypatch):
         run_embedded_replicas(tmp_path, 3) as (fleet, *_),
         run_gateway(fleet) as (config, _),
     ):
-        faulty_urls.add(order_replicas(config.id, config.coordinator_urls)[0])
+        faulty_urls.add(url := order_replicas(config.id, config.coordinator_urls)[0])
+        await wait_for_status(fleet, url, "/readyz", 503)  # so a load balancer leaves it too
         await asyncio.wait_for(fleet.send_upload(fleet.create_upload("box-a"), [config.url]), 20)
 
 

@@ -8,7 +8,14 @@ from rich.console import Console
 from rich.table import Table
 
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import BoxExplanation, BoxSummary, FleetState, LiveError, ReplicaStatus
+from mirabel.wire.operator import (
+    BoxExplanation,
+    BoxSummary,
+    FleetState,
+    GatewayStatus,
+    LiveError,
+    ReplicaStatus,
+)
 
 # Text from the fleet is printed as text, never interpreted as markup.
 _console = Console(markup=False, highlight=False)
@@ -33,6 +40,7 @@ class StatusSummary(msgspec.Struct):
     node_count_without_record: int = 0
     node_ids_without_record: tuple[str, ...] = ()
     live_errors: tuple[LiveError, ...] = ()
+    gateways: tuple[GatewayStatus, ...] = ()
 
 
 def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
@@ -126,6 +134,12 @@ def print_status(summary: StatusSummary) -> None:
             replica.id, replica.url, replica.state, replica.software_version, replica.detail
         )
     _console.print(table)
+    if summary.gateways:
+        table = Table("gateway", "url", "state", "software", "boxes", box=box.SIMPLE_HEAD)
+        for item in summary.gateways:
+            box_count = str(item.box_count) if item.state == "ready" else None
+            table.add_row(item.id, item.url, item.state, item.software_version, box_count)
+        _console.print(table)
     if node_ids := summary.node_ids_without_record:
         omitted_count = summary.node_count_without_record - len(node_ids)
         _console.print(

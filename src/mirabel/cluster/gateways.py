@@ -1,19 +1,24 @@
-"""Write the files of a gateway that runs on a machine of its own."""
+"""Add and list the gateways that run on machines of their own."""
 
+import contextlib
 import itertools
+from collections.abc import Iterable
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from mirabel.cluster.backups import read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, CREDENTIAL_FILE, TLS_FILES, write_node_files
 from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.plan import GatewayPlan, choose_listening_host, format_url
 from mirabel.cluster.rotation import read_authority
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.toml_files import read_toml
 from mirabel.gateway.config import GatewayConfig
 from mirabel.security.certificates import issue_certificate
 from mirabel.security.credentials import Identity, issue_credential, read_secret
 from mirabel.security.tls import is_loopback
+from mirabel.wire.operator import GatewayState, GatewayStatus, ReplicaStatus
 
 
 def add_gateway(layout: FleetLayout, plan: GatewayPlan) -> Path:
@@ -56,3 +61,23 @@ def add_gateway(layout: FleetLayout, plan: GatewayPlan) -> Path:
     )
     write_node_files(config_file, config, files)
     return config_file
+
+
+def list_gateway_statuses(
+    client: OperatorClient, statuses: Iterable[ReplicaStatus | Exception]
+) -> tuple[GatewayStatus, ...]:
+    """Return each gateway's newest status. A replica forgets a silent one when it restarts."""
+    reported = [
+        gateway for item in statuses if isinstance(item, ReplicaStatus) for gateway in item.gateways
+    ]
+    reported.sort(key=lambda item: -(item.last_contact_age_s or 0.0))
+    gateways = {item.id: item for item in reported}
+    layout = FleetLayout(client.config_file.absolute().parent.parent)
+    for path in layout.list_config_files("gateway"):
+        if path.parent.name not in gateways:
+            with contextlib.suppress(InputError, OperationError):  # the rest of `status` matters
+                config = read_toml(path, GatewayConfig)
+                is_revoked = client.read_box_snapshot(config.id).entry.revoked
+                state: GatewayState = "revoked" if is_revoked else "silent"
+                gateways[config.id] = GatewayStatus(id=config.id, url=config.url, state=state)
+    return tuple(gateways[key] for key in sorted(gateways))

@@ -20,6 +20,7 @@ from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
 from mirabel.coordinator.fleet.access import AccessControl
 from mirabel.coordinator.fleet.batch_relay import BatchQueues
+from mirabel.coordinator.fleet.gateways import GatewayTable
 from mirabel.coordinator.fleet.guidance import GuidanceService
 from mirabel.coordinator.fleet.registry import BoxRegistry
 from mirabel.coordinator.metadata import MetadataUnavailableError
@@ -62,6 +63,8 @@ class Node:
         self.access = AccessControl(self.secret, self.membership.store, config.restore is not None)
         self.monitor = FleetMonitor(config.id, config.fleet)
         self.registry = BoxRegistry(self.membership.store, self.monitor.telemetry.register_box)
+        self.gateways = GatewayTable(self.registry)
+        self.monitor.list_gateways = self.gateways.list_statuses
         self.disk = MonitoredDisk(
             DirectoryDisk(config.data_dir / "blobs", self.membership.progress.advance)
         )
@@ -150,6 +153,13 @@ class Node:
 
     def get_disk_fault(self) -> str | None:
         return self.disk.get_fault()
+
+    def prefers_peer(self) -> bool:
+        """Return whether this replica takes no uploads, and another one does."""
+        if self.get_disk_fault() is None:
+            return False
+        heartbeats = (state.heartbeat for state in self.peers.states.values())
+        return any(item and accepts_uploads(item) for item in heartbeats)
 
     def collect_heartbeats(self) -> Heartbeats:
         peers = {peer_id: state.heartbeat for peer_id, state in self.peers.states.items()}

@@ -22,6 +22,7 @@ from mirabel.coordinator.transport.transfers import CLIENT_KEEPALIVE_S, Transfer
 from mirabel.gateway.relay import Relay
 from mirabel.gateway.routes import ProcessRoutes
 from mirabel.gateway.service import Gateway
+from mirabel.gateway.statistics import ProcessStatistics
 from mirabel.gateway.upstream import ReplicaLink
 from mirabel.security.tls import create_replica_context, create_server_context
 from mirabel.wire.resolver import start_lookups
@@ -55,13 +56,16 @@ async def _serve_until_parent_exits(settings: ProcessSettings) -> None:
         gateway = Gateway(link, has_lease=True)
         relay = Relay(link, transfers, settings.index if is_local else None)
         application = ProcessRoutes(gateway, link, relay, transfers).create_application(is_local)
+        statistics = ProcessStatistics(gateway, link, shared.has_public_metrics)
+        if not is_local:
+            statistics.add_routes(application)
         await stack.enter_async_context(
             serve_sockets(application, sockets, server_context, settings.process_count)
         )
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         fail_over = link.fail_over if len(urls) > 1 else None
         stack.callback(tasks.create_task(gateway.run(fail_over)).cancel)
-        await channel.serve_calls(relay)
+        await channel.serve_calls(relay, statistics)
 
 
 def run_process(settings: ProcessSettings) -> None:

@@ -19,5 +19,6 @@ class GatewayConfig(Settings, frozen=True, kw_only=True):
     # By default there is one for each core.
     process_count: Annotated[int, msgspec.Meta(ge=1, le=64)] | None = None
     allow_plaintext: bool = False  # permits HTTP off loopback, for a network that is encrypted
+    public_monitoring: bool = False  # as for a replica
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     tls: TlsSettings | None = None

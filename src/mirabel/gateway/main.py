@@ -1,6 +1,5 @@
 """A gateway on a machine of its own: it supervises its processes until a signal."""
 
-import asyncio
 import logging
 
 from mirabel.common.cores import count_available_cores
@@ -9,8 +8,9 @@ from mirabel.coordinator.config import check_listener
 from mirabel.coordinator.restarts import run_until_signal
 from mirabel.coordinator.transport.gateway_pool import GatewayPool, SharedSettings
 from mirabel.gateway.config import GatewayConfig
+from mirabel.gateway.statistics import publish_statistics
 from mirabel.security.credentials import read_credential
-from mirabel.security.tls import check_url
+from mirabel.security.tls import check_url, is_loopback
 from mirabel.wire.client import order_replicas
 
 logger = logging.getLogger(__name__)
@@ -36,7 +36,8 @@ async def serve_gateway(config: GatewayConfig) -> None:
         credential=read_credential(config.credential_file),
         # All processes prefer one replica, so an upload resumes through any of them.
         replica_urls=tuple(order_replicas(config.id, config.coordinator_urls)),
+        has_public_metrics=config.public_monitoring or is_loopback(config.host),
     )
-    async with GatewayPool(count).serve(config.host, config.port, config.tls, settings):
+    async with (pool := GatewayPool(count)).serve(config.host, config.port, config.tls, settings):
         logger.info("gateway_started", extra={"url": config.url, "process_count": count})
-        await asyncio.Event().wait()
+        await publish_statistics(config, settings.credential, pool)

@@ -18,21 +18,21 @@ class Gateway:
         self.follower = FleetFollower(upstream, has_lease)
         self.files = FileCache(self.follower, upstream)
         self._reports = ReportService(self.follower, upstream)
-        self._streams = StreamService(self.follower, self._reports, self.files)
+        self.streams = StreamService(self.follower, self._reports, self.files)
 
     def add_routes(self, application: web.Application) -> None:
         async def abort_streams(_: web.Application) -> None:
-            self._streams.abort_streams()
+            self.streams.abort_streams()
 
         application.router.add_post("/v1/reports", self._post_report)
-        application.router.add_get(STREAM_PATH, self._streams.serve_stream, allow_head=False)
+        application.router.add_get(STREAM_PATH, self.streams.serve_stream, allow_head=False)
         application.on_shutdown.append(abort_streams)
 
     async def run(self, fail_over: Callable[[], None] | None = None) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.follower.follow_replica(fail_over))
             tasks.create_task(self._reports.send_batches())
-            tasks.create_task(self._streams.push_directives())
+            tasks.create_task(self.streams.push_directives())
 
     async def _post_report(self, request: web.Request) -> web.Response:
         authorization = request.headers.get(hdrs.AUTHORIZATION, "")

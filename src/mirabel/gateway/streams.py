@@ -113,6 +113,9 @@ class StreamService:
                     await self._push_to_all(time.monotonic() - STANDBY_INTERVAL_COUNT * interval_s)
                     pushed_key, pushed_end_s = key, end_s
 
+    def count_boxes(self) -> int:
+        return len(self._streams)
+
     def abort_streams(self) -> None:
         for stream in self._list_streams():
             stream.abort()

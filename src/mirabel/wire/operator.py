@@ -41,7 +41,7 @@ from collections.abc import Iterable
 from typing import Literal
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Message
+from mirabel.common.structs import Message, NonNegativeInt, PrintableText
 from mirabel.wire.boxes import CameraState, ModelPointer
 
 COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
@@ -91,6 +91,29 @@ class LiveError(Message, frozen=True):
     wrong: dict[str, int]
 
 
+GatewayState = Literal["ready", "waiting", "silent", "revoked"]
+
+
+class GatewayReport(Message, frozen=True):
+    """What a gateway on a machine of its own sends to every replica, each second."""
+
+    url: PrintableText
+    is_ready: bool
+    process_count: NonNegativeInt
+    box_count: NonNegativeInt
+    software_version: PrintableText
+
+
+class GatewayStatus(Message, frozen=True, kw_only=True):
+    id: str
+    url: str
+    state: GatewayState  # `waiting` if it reaches no ready replica
+    process_count: int | None = None  # these are `None` if no report is known
+    box_count: int | None = None  # with a stream to it, which may be a standby
+    software_version: str | None = None
+    last_contact_age_s: float | None = None
+
+
 class ReplicaStatus(Message, frozen=True, kw_only=True):
     id: str
     ready: bool
@@ -109,6 +132,7 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     box_count_without_record: int = 0
     box_ids_without_record: tuple[str, ...] = ()  # the first few
     live_errors: tuple[LiveError, ...] = ()  # of the stable model and each current variant
+    gateways: tuple[GatewayStatus, ...] = ()  # those on their own machines that have reported
 
 
 # In the order in which boxes are listed.

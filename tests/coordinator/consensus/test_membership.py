@@ -10,6 +10,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.config import check_config
 from mirabel.coordinator.consensus.membership import Membership, bootstrap_replica
+from mirabel.coordinator.metadata import MetadataUnavailableError
 from tests.support.replicas import create_configs
 
 
@@ -52,10 +53,11 @@ async def test_etcd_port_in_use_is_an_error(config):
 
 async def test_single_replica_needs_an_explicit_bootstrap(config):
     config = replace(config, etcd=None, replicas=(config.address,))
-    with pytest.raises(OperationError, match="has no data"):
-        Membership(config)
-    bootstrap_replica(config)
     membership = Membership(config)
+    assert "has no data" in membership.waiting_reason
+    with pytest.raises(MetadataUnavailableError):  # a read must not create the database
+        await membership.store.read_key("head")
+    bootstrap_replica(config)
     await membership.start()
     await membership.stop()
     with pytest.raises(OperationError, match="not empty"):

@@ -118,10 +118,11 @@ def initialize_fleet(
         print_step("Writing keys and configuration files")
         provision_fleet(output_dir, plan)
     print(f"Copy each directory in {output_dir / 'nodes'} to its machine, and run there:")
-    print("  mirabel coordinator config.toml    (with --bootstrap the first time)")
+    print("  mirabel coordinator config.toml")
     if gateways:
         print("  mirabel gateway config.toml")
     print("  mirabel box config.toml")
+    print(f"Once every coordinator runs, run here: mirabel bootstrap --data-dir {output_dir}")
     print(f"Keep {output_dir / 'operator'} private: it controls the fleet.")
 
 
@@ -165,20 +166,20 @@ def _parse_address(address: str, parameter_name: str) -> tuple[str, int]:
 def run_coordinator_node(
     config_file: Annotated[Path, typer.Argument(help="The replica's config.toml.")],
     bootstrap: Annotated[
-        bool, typer.Option("--bootstrap", help="Only for the first start of a new fleet.")
+        bool, typer.Option("--bootstrap", help="Start a new fleet. Later starts ignore it.")
     ] = False,
 ) -> None:
     """Run one coordinator replica, with its etcd member, until SIGINT or SIGTERM."""
     from mirabel.common.logs import configure_logging
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
-    from mirabel.coordinator.consensus.membership import bootstrap_replica
+    from mirabel.coordinator.consensus.bootstrap import bootstrap_once
     from mirabel.coordinator.main import run_coordinator
 
     config = read_toml(config_file, CoordinatorConfig)
     configure_logging(config.id, config.log_level)
     if bootstrap:
-        bootstrap_replica(config)
+        bootstrap_once(config, config_file.parent)
     run_coordinator(config)
 
 

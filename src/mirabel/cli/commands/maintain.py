@@ -111,7 +111,7 @@ def restore_fleet(
     version = prepare_restore(FleetLayout(data_dir), backup_file, first_version)
     print(f"The coordinators will start frozen, with the backup's weights as version {version}.")
     print("Local cluster: run `mirabel up`. Separate machines: copy each coordinator's directory")
-    print("again, empty its data_dir and start it with --bootstrap. Then run `mirabel resume`.")
+    print("again, empty its data_dir and start it. Then run `mirabel bootstrap` and `resume`.")
 
 
 @application.command("rotate", rich_help_panel=_PANEL)
@@ -181,14 +181,25 @@ def trust_replica_disks(
 
 
 @application.command("bootstrap", rich_help_panel=_PANEL)
-def bootstrap_data_directory(
-    config_file: Annotated[Path, typer.Argument(help="The replica's config.toml.")],
+def bootstrap_replicas(
+    config_file: Annotated[
+        Path | None, typer.Argument(help="A replica's config.toml, on its machine.")
+    ] = None,
+    data_dir: Annotated[
+        Path | None, typer.Option(help="The fleet's directory, once every replica runs.")
+    ] = None,
 ) -> None:
-    """Do what `coordinator --bootstrap` does and exit, for a replica that systemd will start."""
+    """Let replicas with empty disks start a new fleet, or a restored one. Run it once."""
+    from mirabel.cluster.first_start import bootstrap_running_fleet
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
     from mirabel.coordinator.consensus.membership import bootstrap_replica
 
-    config = read_toml(config_file, CoordinatorConfig)
-    bootstrap_replica(config)
-    print(f"{config.data_dir} is ready for the first start of {config.id}.")
+    if data_dir and not config_file:
+        bootstrap_running_fleet(FleetLayout(data_dir))
+        print("The fleet has started.")
+    elif config_file and not data_dir:
+        bootstrap_replica(config := read_toml(config_file, CoordinatorConfig))
+        print(f"{config.data_dir} is ready for the first start of {config.id}.")
+    else:
+        raise InputError("pass either a replica's config.toml or --data-dir DIR")

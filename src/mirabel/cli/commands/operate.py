@@ -34,10 +34,17 @@ def show_status(
 ) -> None:
     """Show the open round, the model version, the task weights and each replica's health."""
     from mirabel.cli.fleet_views import print_status, summarize_statuses
+    from mirabel.cluster.gateways import list_gateway_statuses
     from mirabel.cluster.intents import IntentLog
 
     client = create_operator_client(data_dir, config)
-    summary = summarize_statuses(client.get_statuses())
+    summary = summarize_statuses(statuses := client.get_statuses())
+    summary.gateways = list_gateway_statuses(client, statuses.values()) if summary.fleet else ()
+    summary.warnings += tuple(
+        f"{item.id} is {item.state}; start it, or withdraw it with `mirabel revoke`"
+        for item in summary.gateways
+        if item.state == "silent"
+    )
     intents = IntentLog(client.config_file).read_abandoned_intents().values()
     summary.warnings += tuple(
         f"`{command}` did not finish, so a restore would invalidate that credential; repeat it"

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from mirabel.common.files import Bytes
 from mirabel.common.structs import PositiveInt
-from mirabel.coordinator.api.bodies import read_large_body
+from mirabel.coordinator.api.bodies import read_large_body, read_small_body
 from mirabel.coordinator.api.box_routes import BoxRoutes, list_files
 from mirabel.coordinator.api.gateway_messages import (
     LEASE_DURATION_S,
@@ -31,6 +31,7 @@ from mirabel.coordinator.api.gateway_messages import (
     ViewRequest,
 )
 from mirabel.coordinator.api.replies import RequestError, classify_error, parse_parameter
+from mirabel.coordinator.fleet.gateways import GATEWAY_REPORT_PATH
 from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.report_batches import decode_report
@@ -38,15 +39,16 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.protocol.replica import index_statuses
-from mirabel.coordinator.replication.health import accepts_uploads
 from mirabel.security.credentials import (
     AuthenticationError,
     AuthorizationError,
     Identity,
     verify_authorization,
 )
+from mirabel.wire.operator import GatewayReport
 
 BODY_BYTES_MAX = 64 << 20
+STATUS_BYTES_MAX = 4 << 10
 _LEASE_CHECK_INTERVAL_S = 0.005
 _NO_BOX_ID = ""  # what is not withheld from it is withheld from no box
 
@@ -74,6 +76,7 @@ class GatewayRoutes:
         return [
             web.post(VIEW_PATH, self._post_view),
             web.post(REPORTS_PATH, self._post_reports),
+            web.post(GATEWAY_REPORT_PATH, self._post_status),
             web.get(VERDICTS_PATH + "/{round}", self._get_verdicts),
         ]
 
@@ -188,7 +191,7 @@ class GatewayRoutes:
             lease_s=max(lease_end_s - loop.time(), 0.0),
             access_error=access_error,
             waiting_reason=reason or offer_error,
-            prefers_peer=self._prefers_peer(),
+            prefers_peer=node.prefers_peer(),
             round=open_round,
             offer=offer if offer_number != cursor.offer_number else None,
             generations={
@@ -201,12 +204,6 @@ class GatewayRoutes:
             },
             held_box_ids=held_ids if held_checksum != cursor.held_checksum else None,
         )
-
-    def _prefers_peer(self) -> bool:
-        if self._node.get_disk_fault() is None:
-            return False
-        heartbeats = (state.heartbeat for state in self._node.peers.states.values())
-        return any(item and accepts_uploads(item) for item in heartbeats)
 
     async def _update_offer(self, head: Head) -> None:
         node, version = self._node, head.current
@@ -272,6 +269,13 @@ class GatewayRoutes:
             await self.submit_reports(await read_large_body(request, BODY_BYTES_MAX))
         except ValueError as error:
             raise RequestError(400, "invalid_batch", str(error)) from None
+        return web.Response(status=204)
+
+    async def _post_status(self, request: web.Request) -> web.Response:
+        identity = await self._node.authenticate(request, "gateway")
+        body = await read_small_body(request, STATUS_BYTES_MAX)
+        report = msgspec.json.decode(body, type=GatewayReport)
+        self._node.gateways.observe_report(identity.name, report)
         return web.Response(status=204)
 
     async def _get_verdicts(self, request: web.Request) -> web.Response:

@@ -50,7 +50,10 @@ class OperatorRoutes:
         return web.Response(text="ok\n")
 
     async def _get_readiness(self, _: web.Request) -> web.Response:
-        if reason := remove_witness_id(self._node.waiting_reason):
+        reason = remove_witness_id(self._node.waiting_reason)
+        if self._node.prefers_peer():
+            reason = "its disk is faulty, and another replica takes uploads"
+        if reason:
             raise RequestError(503, "unavailable", f"{self._node.config.id} is not ready: {reason}")
         return web.Response(text="ok\n")
 
@@ -82,6 +85,7 @@ class OperatorRoutes:
             status,
             warnings=(*status.warnings, *self._list_operator_warnings()),
             box_counts_by_version=box_counts,
+            gateways=self._node.gateways.list_statuses(),
             live_errors=tuple(self._node.monitor.compare_variants()),
             box_count_without_record=len(box_ids),
             box_ids_without_record=tuple(heapq.nsmallest(LISTED_ID_COUNT_MAX, box_ids)),

@@ -1,7 +1,10 @@
 """The explicit first start of a fleet."""
 
 import re
+from pathlib import Path
 
+from mirabel.common.errors import OperationError
+from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
 
 BOOTSTRAP_FILE_NAME = "bootstrap"
@@ -9,6 +12,43 @@ BOOTSTRAP_FILE_NAME = "bootstrap"
 
 def may_bootstrap(config: CoordinatorConfig) -> bool:
     return (config.data_dir / BOOTSTRAP_FILE_NAME).exists()
+
+
+def write_bootstrap_mark(config: CoordinatorConfig) -> None:
+    """It takes effect only if every replica answers and none shows that the fleet has run."""
+    create_directory(config.data_dir)
+    write_atomically(config.data_dir / BOOTSTRAP_FILE_NAME, b"1\n")
+
+
+def is_data_directory_empty(config: CoordinatorConfig) -> bool:
+    return all(path.name == "lost+found" for path in config.data_dir.glob("*"))
+
+
+def bootstrap_once(config: CoordinatorConfig, config_directory: Path) -> None:
+    """Mark `data_dir` at the first start only, so that `--bootstrap` can stay on a command line.
+
+    A file outside `data_dir` records that start: otherwise the loss of every disk would start a
+    new fleet, which reuses version numbers and accepts revoked credentials.
+    """
+    record_file = config_directory / f"bootstrapped-{config.id}{config.cluster_suffix}"
+    if record_file.exists():
+        return
+    if is_first_start := is_data_directory_empty(config):
+        write_bootstrap_mark(config)
+    has_metadata = any(
+        (config.data_dir / f"metadata{config.cluster_suffix}.{extension}").exists()
+        for extension in ("copy", "sqlite")
+    )
+    if not (has_metadata or may_bootstrap(config)):
+        return
+    try:
+        write_atomically(record_file, b"1\n")
+    except OSError as error:
+        if not (is_first_start or config.progress_dir):  # the second record also shows that start
+            raise OperationError(
+                f"cannot record the first start in {record_file}: {error.strerror}; remove "
+                "--bootstrap, which would start a new fleet after the loss of every disk"
+            ) from None
 
 
 def describe_missing_restore_table(config: CoordinatorConfig) -> str | None:

@@ -171,6 +171,11 @@ class EtcdMembership:
             raise web.HTTPConflict(text="the disk was empty or old, and has not caught up yet")
         self._supervisor.acceptor.is_recovered = True
 
+    async def has_data(self) -> bool:
+        await self._supervisor.is_loaded.wait()
+        acceptor = self._supervisor.acceptor
+        return acceptor.state is not None or acceptor.stored.has_history
+
     async def _run_tasks(self) -> None:
         maintenance = asyncio.create_task(self._run_maintenance())
         try:

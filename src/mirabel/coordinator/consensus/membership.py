@@ -3,17 +3,17 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from aiohttp import hdrs, web
 
 from mirabel.common.errors import OperationError
-from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, check_config
 from mirabel.coordinator.consensus.bootstrap import (
     BOOTSTRAP_FILE_NAME,
     describe_missing_restore_table,
-    may_bootstrap,
+    is_data_directory_empty,
+    write_bootstrap_mark,
 )
 from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
 from mirabel.coordinator.consensus.messages import PeerError
@@ -43,22 +43,30 @@ Handler = Callable[[web.Request, str], Awaitable[web.Response]]  # also takes th
 
 
 def bootstrap_replica(config: CoordinatorConfig) -> None:
-    """Mark an empty data directory as belonging to a new fleet.
-
-    The mark takes effect only if every replica answers and none shows that the fleet has run.
-    """
-    create_directory(config.data_dir)
-    if any(path.name != "lost+found" for path in config.data_dir.iterdir()):
+    """Mark an empty data directory as belonging to a new fleet."""
+    if not is_data_directory_empty(config):
         raise OperationError(f"cannot bootstrap {config.data_dir}: the directory is not empty")
-    write_atomically(config.data_dir / BOOTSTRAP_FILE_NAME, b"1\n")
+    write_bootstrap_mark(config)
 
 
 async def trust_disk(config: CoordinatorConfig) -> None:
     """Tell the running replica that its disk is current. This lasts until it restarts."""
+    await _send_command(config, "trust")
+
+
+async def bootstrap_running_replicas(configs: Collection[CoordinatorConfig]) -> None:
+    """Mark the running replicas as new, unless any of them has data."""
+    for config in configs:
+        await _send_command(config, "check-empty")
+    for config in list(configs)[: len(configs) // 2 + 1]:  # with that, the fleet starts
+        await _send_command(config, "bootstrap")
+
+
+async def _send_command(config: CoordinatorConfig, name: str) -> None:
     check_config(config)
     client = PeerClient(config, read_secret(config.secret_file))
     try:
-        await client.send_command(config.address, "trust")
+        await client.send_command(config.address, name)
     except PeerError as error:
         raise OperationError(f"{config.id}: {error}") from None
     finally:
@@ -70,20 +78,20 @@ class _SqliteMembership:
 
     def __init__(self, config: CoordinatorConfig, progress: ProgressCounter) -> None:
         path = config.data_dir / f"metadata{config.cluster_suffix}.sqlite"
-        if not path.exists() and not may_bootstrap(config):
-            raise OperationError(
-                describe_missing_restore_table(config)
-                or f"{config.data_dir} has no data; restore a backup or bootstrap a fleet"
-            )
+        if not path.exists() and (remedy := describe_missing_restore_table(config)):
+            raise OperationError(remedy)
+        self._path = path
         self._bootstrap_path = config.data_dir / BOOTSTRAP_FILE_NAME
         self._is_trusted = False
-        self.store = SqliteStore(path, progress.advance)
+        self.store = SqliteStore(path, progress.advance, self._bootstrap_path.exists)
         self.handlers: dict[str, Handler] = {}
         self._progress = progress
         self.waiting_reason = self._find_waiting_reason()
 
     def _find_waiting_reason(self) -> str | None:
         progress = self._progress
+        if not (self._path.exists() or self._bootstrap_path.exists()):
+            return "data_dir has no data; restore a backup or bootstrap a fleet"
         if progress.is_old:
             return "data_dir is older than progress_dir; restore a backup"
         if progress.has_counted and not (progress.is_current or self._is_trusted):
@@ -120,6 +128,9 @@ class _SqliteMembership:
     async def trust_disk(self) -> None:
         self._is_trusted = True
 
+    async def has_data(self) -> bool:
+        return self._path.exists() or self._progress.has_counted
+
 
 class Membership:
     """Create this inside the event loop, with the data directory locked.
@@ -138,9 +149,14 @@ class Membership:
             if config.etcd
             else _SqliteMembership(config, self.progress)
         )
+        handlers = {
+            "trust": self._handle_trust,
+            "check-empty": self._check_empty,
+            "bootstrap": self._handle_bootstrap,
+        }
         self.routes = [
             web.post(f"{ROUTE_PREFIX}/{path}", functools.partial(self._handle_request, handler))
-            for path, handler in {**self._backend.handlers, "trust": self._handle_trust}.items()
+            for path, handler in (self._backend.handlers | handlers).items()
         ]
         self.store: MetadataStore = self._backend.store
 
@@ -188,6 +204,17 @@ class Membership:
             raise web.HTTPForbidden(text=str(error)) from None
         except (MetadataUnavailableError, OSError, PeerError) as error:
             raise web.HTTPServiceUnavailable(text=str(error) or "timed out") from None
+
+    async def _check_empty(self, request: web.Request, sender_id: str) -> web.Response:
+        if await self._backend.has_data() or describe_missing_restore_table(self._config):
+            raise web.HTTPConflict(text="its data_dir or progress_dir shows that a fleet has run")
+        return web.Response(status=204)
+
+    async def _handle_bootstrap(self, request: web.Request, sender_id: str) -> web.Response:
+        await self._check_empty(request, sender_id)
+        await asyncio.to_thread(write_bootstrap_mark, self._config)
+        logger.warning("bootstrapped_by_operator")
+        return web.Response(status=204)
 
     async def _handle_trust(self, request: web.Request, sender_id: str) -> web.Response:
         if self.progress.is_old:

@@ -55,7 +55,13 @@ class DamagedStoreError(MetadataUnavailableError):
 class SqliteStore:
     """Each operation is one transaction, and one thread runs them in order."""
 
-    def __init__(self, path: Path, on_synced: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        on_synced: Callable[[], None] = lambda: None,
+        may_create: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._may_create = may_create
         self._on_synced = on_synced  # runs between a write's fsync and its return
         self._path = path
         self._revision_path = path.with_suffix(".revision")
@@ -116,6 +122,8 @@ class SqliteStore:
             raise MetadataUnavailableError(f"{self._path}: {error}") from error
 
     def _open_database(self) -> sqlite3.Connection:
+        if not (self._path.exists() or self._may_create()):
+            raise MetadataUnavailableError(f"{self._path} does not exist")
         with contextlib.ExitStack() as stack:
             connection = sqlite3.connect(self._path, check_same_thread=False)
             stack.callback(connection.close)

@@ -1,6 +1,7 @@
 """A replica's Prometheus metrics. No label value comes from a box, so the series are bounded."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -9,6 +10,7 @@ from mirabel.common.metrics import create_family
 from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
+from mirabel.wire.operator import GatewayState
 
 VERSION_LAG_LABELS = ("0", "1", "2", "3+", "not_serving")
 
@@ -131,6 +133,13 @@ class FleetCollector(Collector):
             "Boxes that this replica has heard from.",
             "state",
             (("reporting", reporting_count), ("silent", state_counts["silent"])),
+        )
+        states = [gateway.state for gateway in monitor.list_gateways()]
+        yield create_family(
+            "gateways",
+            "Gateways on their own machines that this replica has heard from.",
+            "state",
+            ((state, states.count(state)) for state in get_args(GatewayState)),
         )
         yield create_family(
             "fleet_box_states",

@@ -41,7 +41,7 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import LiveError, ReplicaStatus
+from mirabel.wire.operator import GatewayStatus, LiveError, ReplicaStatus
 
 SAMPLE_INTERVAL_S = 2.0
 SAMPLE_COUNT_MAX = 600
@@ -108,6 +108,7 @@ class FleetMonitor:
         self.round_counts: Counter[str] = Counter()  # from `first_round` on
         self.upload_counts: Counter[str] = Counter()
         self.upload_bytes = 0
+        self.list_gateways: Callable[[], tuple[GatewayStatus, ...]] = tuple
         self._rejections: deque[dict[str, str]] = deque(maxlen=2)
         self._learning_failures: dict[str, str] = {}  # the cause by box, as of the last sample
         self.unrecovered_box_ids: list[str] = []  # those whose drift alarm outlasts the recovery

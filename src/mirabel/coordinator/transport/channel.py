@@ -53,11 +53,12 @@ class Channel:
                 if not result.done():
                     result.set_result((None, ConnectionResetError("the gateway has exited")))
 
-    async def serve_calls(self, target: object) -> None:
-        """Run the methods of `target` concurrently. Return once the other end has closed."""
+    async def serve_calls(self, *targets: object) -> None:
+        """Run the methods of `targets` concurrently. Return once the other end has closed."""
 
         async def run_call(call_id: int, method_name: str, arguments: tuple[object, ...]) -> None:
             try:
+                (target,) = (item for item in targets if hasattr(item, method_name))
                 self._send_message(call_id, await getattr(target, method_name)(*arguments), None)
             except Exception as error:
                 self._send_message(call_id, None, error)

@@ -40,6 +40,7 @@ class SharedSettings(Message, frozen=True, kw_only=True):
     credential: str
     replica_urls: tuple[str, ...]  # on other machines
     replica_address: str | None = None  # the Unix socket of the replica on this machine
+    has_public_metrics: bool = False  # only without `replica_address`
 
 
 class ProcessSettings(Message, frozen=True, kw_only=True):
@@ -55,6 +56,7 @@ class GatewayPool:
     def __init__(self, process_count: int, on_failure: Callable[[], None] = lambda: None) -> None:
         self.process_count = process_count
         self._on_failure = on_failure
+        self.failure_count = 0  # of the processes that exited or hung
         self.channels: dict[int, Channel] = {}  # of the running processes, by index
         self._tls_descriptors: list[int] = []
         # By process: since when it has had uploads in its queue, and has owed the reply to a ping.
@@ -123,6 +125,7 @@ class GatewayPool:
             except OSError as error:  # such as a lack of descriptors or memory, which may pass
                 reason = f"cannot start: {error}"
             self._on_failure()
+            self.failure_count += 1
             logger.error(
                 "gateway_failed", extra={"index": index, "reason": reason, "status": status}
             )
