@@ -128,6 +128,16 @@ def import_records(layout: FleetLayout, other: FleetLayout) -> None:
     for item in (other, layout):
         if not item.operator_config_file.is_file():
             raise InputError(f"{item.directory} has no operator/config.toml")
+    secret = read_secret(next(iter(read_coordinator_configs(layout).values())).secret_file)
+    credential_file = source.with_name("credential")
+    try:
+        if credential_file.exists():
+            verify_credential(secret, read_credential(credential_file))
+    except AuthenticationError as error:
+        raise InputError(
+            f"{other.directory} belongs to another fleet, since {error}; if that secret was "
+            f"rotated since, delete {credential_file}"
+        ) from None
     ChangeRecords(destination).import_records(ChangeRecords(source))
     log = IntentLog(destination)
     for intent in {*IntentLog(source).read_intents().values()} - {*log.read_intents().values()}:

@@ -15,6 +15,7 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.api.revocation_sync import RevocationSync
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.security.credentials import Identity, issue_credential
 from tests.coordinator.api.test_publishing import run_command
 from tests.support.commands import invoke_command
 from tests.support.coordinators import restore_replica
@@ -193,6 +194,12 @@ async def test_restore_revives_nothing_that_another_directory_changed(
         invoke_command(*arguments)
     with pytest.raises(InputError, match=r"has no operator/config\.toml"):
         invoke_command(*arguments, "--records-from", other / "operator")
+    foreign = tmp_path_factory.mktemp("foreign")
+    shutil.copytree(other / "operator", foreign / "operator")
+    credential = issue_credential(b"another fleet's secret", Identity("operator", "operator"))
+    (foreign / "operator/credential").write_text(credential)
+    with pytest.raises(InputError, match="belongs to another fleet"):
+        invoke_command(*arguments, "--records-from", foreign)
     await asyncio.to_thread(invoke_command, *arguments, "--records-from", other)
     replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
     await replica.start()
