@@ -25,6 +25,8 @@ With ResNet-18's scales, cohorts of 3, 8 and 32 left 39.0, 35.3 and 33.9% wrong,
 | When the probability changes | Never after the first draw: 15,000 boxes that alarm within one tick would all be invited before any threshold exists. Only upwards: a cohort of 12 had 16 to 20 members, and one of 60 had 72 to 82 | Either way, but only by over a factor of 1.5. The draw stays fixed for the round, so the last probability is the true one |
 | Labels of a box that waits | Full weight: a box's chance then grows as it waits, and its long-run share follows the square root of its rate, which skews a round to quiet buses. A quarter for each round: surging boxes had 81.1% of the weight for 84.3% of the requests | All are kept for training, with a tenth of their weight for each round |
 
+The tenth is not stored, so a box that restarted after 20 rounds of waiting was drawn for one round's labels and then claimed 21 times as many. A sampled update now always claims only what the draw weighed.
+
 The threshold needs only counts of boxes by group and weight, in buckets of a quarter octave, which gateways can add.
 
 One case is worse than before: a second, small drift that begins together with a large one shares its group until the large one has a variant, and may be founded a round later.

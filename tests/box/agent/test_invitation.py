@@ -48,6 +48,17 @@ def test_surging_boxes_keep_their_share_although_quiet_ones_wait_longer():
     assert share == pytest.approx(0.3 * 3000 / (0.3 * 3000 + 0.7 * 240), abs=0.03)
 
 
+def test_restart_gives_kept_labels_no_more_weight_than_the_draw_assumed():
+    invitation, guidance = Invitation(120.0, lambda: 0.0), create_guidance(6000)
+    invitation.start_round(21)
+    invitation.observe_labels((0,), guidance, 0.0)
+    invitation.observe_labels((240,), guidance, 120.0)
+    invitation.review_candidacy(GROUP, True, guidance, 0.0)
+    record = TrainingRecord((21 * 240,), (0,), (1.0,), 1)  # it waited 20 rounds before the restart
+    payload = invitation.submit_update(encode_update(None, record, np.zeros(1)), True)
+    assert read_record(payload).example_counts == (240,)
+
+
 @pytest.mark.parametrize("change", ["label", "group", "counted"])
 def test_labels_that_never_count_are_retried_in_every_seventh_round_until_a_change(change):
     invitation, guidance, rounds = Invitation(120.0, random.random), create_guidance(None), []

@@ -95,8 +95,9 @@ class Invitation:
         if probability == 1 and not self._has_waited:
             return payload
         record = read_record(payload)
-        is_reduced = self._has_waited and not record.is_pooled  # whose counts divide its step
-        share = self._label_count / max(sum(record.example_counts), 1) if is_reduced else 1
+        # Labels from before a restart may have waited too, and the draw did not weigh them.
+        share = self._label_count / max(sum(record.example_counts), 1)
+        share = 1 if record.is_pooled else share  # whose counts divide its step
         counts = {
             name: tuple(min(max(round(share * count), 1), count) for count in getattr(record, name))
             for name in ("example_counts", "wrong_counts")
