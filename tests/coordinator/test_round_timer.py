@@ -80,7 +80,10 @@ class ScheduledNode(Node):
 
     leader_id = "a"
 
-    def __init__(self, election_s=NEVER, outage_s=NEVER, is_early=False, **schedules):
+    def __init__(
+        self, election_s=NEVER, outage_s=NEVER, is_early=False, read_timeout_s=1.0, **schedules
+    ):
+        self._read_timeout_s = read_timeout_s
         self._schedules = dict.fromkeys("abc", ScheduledUploads()) | schedules
         self._election_s, self._outage_s = election_s, outage_s
         self.is_closed = asyncio.Event()
@@ -111,9 +114,10 @@ class ScheduledNode(Node):
         items = self._schedules.items()
         return {key: () for name, item in items for key in self._box_ids[name][: item.held_count]}
 
-    async def close_round(self, head, timeout_s):
+    async def close_round(self, head, timeout_s, is_early):
         if is_within(self._election_s):
-            await asyncio.sleep(1)
+            remaining_s = self._election_s[1] - get_time_s()
+            await asyncio.sleep(min(self._read_timeout_s, remaining_s + 0.01))
             raise UnavailableError("the metadata store has no leader")
         self.is_closed.set()
 
@@ -246,6 +250,7 @@ def test_round_stops_waiting_for_uploads_that_stall():
         pytest.param([-1] * 32 + [9] * 268, 2, id="32 updates"),
         pytest.param([-1] * 4 + [9] * 8, 2, id="a third"),
         pytest.param(np.linspace(4, 30.8, 269), 7.1, id="it waits for the first 32"),
+        pytest.param([9] * 50, 9, id="all come together"),
         pytest.param([60] * 50, 10, id="none comes"),
     ],
 )
@@ -293,9 +298,29 @@ def test_failure_does_not_excuse_a_silence_that_began_after_it(reported_s, expec
     assert measure_close_delay_s(b=missing) == approximate(expected_s)
 
 
-def test_an_election_drops_no_upload():
-    uploads = ScheduledUploads(np.linspace(5.5, 7, 150), -1)
-    assert measure_close_delay_s(a=uploads, election_s=(-1, 3)) == approximate(7)
+@pytest.mark.parametrize("read_timeout_s", [1, 6])
+@pytest.mark.parametrize("start_s", [-1, 5], ids=["uploads wait", "boxes back off"])
+def test_an_election_drops_no_upload(start_s, read_timeout_s):
+    uploads = ScheduledUploads(np.linspace(5.5, 7, 150), start_s)
+    delay_s = measure_close_delay_s(a=uploads, election_s=(-1, 3), read_timeout_s=read_timeout_s)
+    assert delay_s == approximate(7)
+
+
+def test_round_waits_for_retries_after_a_long_election():
+    retries = ScheduledUploads([31] * 6, start_s=30)
+    delay_s = measure_close_delay_s(b=retries, election_s=(-1, 25), read_timeout_s=6)
+    assert delay_s == approximate(31)
+
+
+def test_stuck_round_with_an_upload_in_flight_is_reported_within_30_s():
+    class ReportingNode(ScheduledNode):
+        def _observe_failures(self):
+            if self.close_failures.get_lasting_failure():
+                self.is_closed.set()
+            return super()._observe_failures()
+
+    stuck = ScheduledUploads([math.inf], backlog_s=ALWAYS)
+    assert 25 < measure_close_delay_s(ReportingNode, a=stuck) <= 30
 
 
 def test_a_stall_of_the_replicas_drops_no_upload():

@@ -2,13 +2,17 @@
 
 import asyncio
 import threading
+from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from mirabel.coordinator import main
 from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.learning.aggregation.gate import ValidationGate
+from mirabel.learning.exchange import updates
 from mirabel.learning.exchange.updates import create_random_update, replace_record
 from tests.support.coordinators import run_embedded_replica
 from tests.support.waiting import wait_until_async
@@ -17,21 +21,29 @@ from tests.support.waiting import wait_until_async
 class SlowGateFleet:
     def __init__(self, replica, node, monkeypatch):
         self.replica, self.node = replica, node
-        self.pass_count, self.is_hung = 0, False
+        self.pass_count, self.is_hung, self.hang_duration_s = 0, False, 10.0
+        self.is_early = False
+        monkeypatch.setattr(Node, "is_round_early", property(lambda _: self.is_early))
         run_pass = ValidationGate._run_pass
 
         def run_counted_pass(gate, weights):
             self.pass_count += 1
             if self.is_hung:
-                (gate.interruption or threading.Event()).wait(10)
+                (gate.interruption or threading.Event()).wait(self.hang_duration_s)
             return run_pass(gate, weights)
 
         monkeypatch.setattr(ValidationGate, "_run_pass", run_counted_pass)
 
-    async def send_updates(self, indices, **record):
+    async def send_updates(self, indices, is_old_box=False, **record):
+        head = self.node.replica.view.get_head()
         for index in indices:
             payload = replace_record(create_random_update(self.replica.model, index), **record)
-            upload = self.replica.create_upload(f"box-{index}", payload=payload)
+            if is_old_box:  # release 0.4.0 has the record's first nine fields
+                header, body = updates._split_payload(payload)
+                values = msgspec.structs.astuple(header.record)[:9]
+                payload = updates._encode_header((values, header.quantized)) + body
+            fields = (f"box-{index}", head.round, head.current.version, payload)
+            upload = self.replica.create_upload(*fields)
             await self.replica.send_upload(upload)
 
     async def send_drifted_updates(self):
@@ -42,6 +54,7 @@ class SlowGateFleet:
         await asyncio.to_thread(self.replica.operator.resume_fleet)
         view = self.node.replica.view
         view.observe_head(view.get_head(), 100.0)
+        self.pass_count = 0
         await wait_until_async(self._has_begun_gate)
         if not self.is_hung:
             [step] = self.node.replica.rounds.stable_steps.values()
@@ -53,7 +66,8 @@ class SlowGateFleet:
 
     async def close_round(self):
         """Return the number of counted updates by variant, and the reasons by box."""
-        manifest = await self.replica.end_round(1, timeout_s=8)
+        round_number = self.node.replica.view.get_head().round
+        manifest = await self.replica.end_round(round_number, timeout_s=8)
         variants = [item.variant for item in manifest.updates]
         counts = {variant: variants.count(variant) for variant in variants}
         return counts, {item.box_id: item.reason for item in manifest.rejected}
@@ -85,15 +99,55 @@ async def test_close_runs_no_gate_and_rejects_a_straggler(fleet, has_drift):
     assert fleet.pass_count == 0
 
 
-async def test_flood_after_the_gate_began_counts_whole(fleet):
+@pytest.mark.parametrize("has_drift", [False, True])
+async def test_flood_after_the_gate_began_counts_whole(fleet, has_drift):
     await fleet.send_updates(range(3))
     await fleet.prepare_step()
     await fleet.send_updates(range(3, 12))
-    assert await fleet.close_round() == ({0: 12}, {})
+    if has_drift:
+        await fleet.send_drifted_updates()
+    counts, reasons = await fleet.close_round()
+    assert (counts[0], len(counts), reasons) == (12, 1 + has_drift, {})
 
 
-async def test_variant_does_not_wait_for_a_gate_that_is_still_running(fleet):
-    fleet.is_hung = True
+async def test_closer_that_prepared_no_step_counts_the_stable_updates(fleet, monkeypatch):
+    await fleet.send_updates(range(3))
+    await fleet.send_drifted_updates()
+    monkeypatch.setattr(Rounds, "prepare_stable_step", AsyncMock())
+    await asyncio.to_thread(fleet.replica.operator.resume_fleet)
+    assert await fleet.close_round() == ({0: 3, 1: 1}, {})
+
+
+async def test_stable_model_trains_beside_a_variant_although_its_gate_outlasts_the_lead(fleet):
+    fleet.is_hung, fleet.hang_duration_s = True, 1.5
+    await fleet.send_updates(range(3))
+    await fleet.prepare_step()
+    fleet.is_hung = False
+    await fleet.send_drifted_updates()
+    assert await fleet.close_round() == ({0: 3, 1: 1}, {})
+    assert fleet.pass_count == 0
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+async def test_straggler_of_0_4_0_counts_since_it_keeps_no_labels(fleet, is_early):
+    await fleet.send_updates(range(12))
+    await fleet.prepare_step()
+    fleet.is_early = is_early
+    await fleet.send_updates([12], is_old_box=True)
+    await fleet.send_drifted_updates()
+    assert await fleet.close_round() == ({0: 13, 1: 1}, {})
+
+
+async def test_straggler_is_not_rejected_in_two_successive_rounds(fleet):
+    for expected in (({0: 12}, {"box-12": "after_gate"}), ({0: 13}, {})):
+        await fleet.send_updates(range(12))
+        await fleet.prepare_step()
+        await fleet.send_updates([12])
+        assert await fleet.close_round() == expected
+
+
+async def test_early_round_does_not_wait_for_a_gate_that_is_still_running(fleet):
+    fleet.is_hung = fleet.is_early = True
     await fleet.send_updates(range(3))
     await fleet.prepare_step()
     fleet.is_hung = False

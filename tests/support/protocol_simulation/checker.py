@@ -20,8 +20,9 @@ def require(condition, message):
 
 
 class Checker:
-    def __init__(self, machines):
+    def __init__(self, machines, has_slow_gate):
         self._machines = machines
+        self._rejection_reasons = ["validation_failed", *["after_gate"] * has_slow_gate]
         self.head = None
         self.manifests = {}
         self.receipts = {}  # the payload, by round and box
@@ -166,7 +167,7 @@ class Checker:
         require(manifest is not None, f"{name} has a receipt before its round is decided")
         if manifest.status == "skipped" or any(
             RejectedUpdate(box_id, reason, compute_digest(payload)) in manifest.rejected
-            for reason in ("validation_failed", "after_gate")
+            for reason in self._rejection_reasons
         ):
             listed = [(item.box_id, item.digest) for item in manifest.rejected]
             require((box_id, compute_digest(payload)) in listed, f"{name} is not in the manifest")

@@ -61,6 +61,8 @@ class Rounds:
     rejected_versions: dict[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
     # At most one, by the head's sequence.
     stable_steps: dict[int, StableStep] = dataclasses.field(default_factory=dict)
+    # Rejected as `AFTER_GATE_REASON` in the last round that this process decided.
+    deferred_box_ids: set[str] = dataclasses.field(default_factory=set)
 
     async def bootstrap_fleet(
         self, initial_model: bytes, frozen: bool, shares_small_steps: bool
@@ -109,7 +111,7 @@ class Rounds:
                 raise
             step.is_gated.set()
 
-    async def close_round(self, expected: Head, fetch_timeout_s: float) -> None:
+    async def close_round(self, expected: Head, fetch_timeout_s: float, is_early: bool) -> None:
         """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
         head, revision = await self.committer.store.read_existing_head()
         if head != expected or head.frozen:
@@ -123,7 +125,7 @@ class Rounds:
                 async with asyncio.timeout(fetch_timeout_s):
                     await self.sync.fetch_missing(holders)
             entries = self._select_updates(head.round, receipts)
-            if result := await self._aggregate_updates(head, base, entries):
+            if result := await self._aggregate_updates(head, base, entries, is_early):
                 lost = dict.fromkeys(sorted(receipts.keys() - entries.keys()), LOST_UPDATE_REASON)
                 reason = LOST_UPDATE_REASON if lost and not entries else result.skip_reason
                 rejected = {**result.rejected, **lost}
@@ -162,13 +164,18 @@ class Rounds:
         }
 
     async def _aggregate_updates(
-        self, head: Head, base: RoundBase, entries: Mapping[str, UploadEntry]
+        self, head: Head, base: RoundBase, entries: Mapping[str, UploadEntry], is_early: bool
     ) -> RoundResult | None:
         """Return `None` if an update was unreadable, and has been discarded."""
+
+        def may_reject(box_id: str) -> bool:
+            was_deferred = box_id in self.deferred_box_ids and not is_early
+            return aggregator.keeps_labels(entries[box_id].summary) and not was_deferred
+
         aggregator, plan = self.aggregator, await self._plan_round(base, entries)
         step, late_ids = self.stable_steps.get(head.sequence, StableStep()), set[str]()
         if aggregator.gate_duration_s > FAST_GATE_DURATION_MAX_S:
-            late_ids = await step.list_late_boxes(plan, entries)
+            late_ids = await step.list_late_boxes(plan, entries, may_reject, is_early)
         if late_ids:
             entries = {key: entry for key, entry in entries.items() if key not in late_ids}
             plan = await self._plan_round(base, entries)
@@ -228,3 +235,7 @@ class Rounds:
             head, revision, catalog, [manifest], blobs, remaining_s, read_guard
         ):
             record_rejections(self.rejected_versions, base.version, result.rejected)
+            self.deferred_box_ids.clear()
+            self.deferred_box_ids.update(
+                key for key, reason in result.rejected.items() if reason == AFTER_GATE_REASON
+            )

@@ -123,8 +123,9 @@ class RoundTimer:
         timeout_s = max(get_wait_limit_s(self._period_s) - waited_s, get_grace_s(self._period_s))
         node.is_closing = True
         try:
-            await node.replica.rounds.close_round(head, timeout_s)
+            await node.replica.rounds.close_round(head, timeout_s, node.is_round_early)
         except UnavailableError as error:
+            node.record_failure()  # the same outage may have made boxes back off
             self._record_failure(head, error)
         finally:
             node.is_closing = False

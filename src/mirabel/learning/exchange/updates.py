@@ -31,6 +31,7 @@ _MAGIC = b"MRU1"  # the digit is the format version
 _PREFIX = struct.Struct("<4sI")
 _ALIGNMENT = 64
 _HEADER_BYTES_MAX = 4096
+_FIELD_COUNT_OF_0_4_0 = 9  # in a `TrainingRecord`
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**40)]
 
@@ -71,6 +72,7 @@ class UpdateSummary(Message, frozen=True, array_like=True):
     norm: float  # measured by the coordinator, not claimed
     sketch: bytes = b""  # only of a novel update, or a variant's
     statistics_norm: float = 0.0  # of an anchored model's running statistics, which `norm` omits
+    keeps_labels: bool = True  # its box does if it is rejected, unless that runs release 0.4.0
 
 
 class _Header(Message, frozen=True, array_like=True):
@@ -139,7 +141,8 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
     # Running means tell two drifts apart in their first round, and later show only noise.
     has_drift = record.is_novel or (record.variant != STABLE and not model.trains_scales)
     sketch = encode_sketch(delta[find_input_layer(model)]) if has_drift else b""
-    return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm)
+    keeps_labels = _count_record_fields(payload) > _FIELD_COUNT_OF_0_4_0
+    return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm, keeps_labels)
 
 
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
@@ -191,6 +194,12 @@ def _split_payload(payload: Bytes) -> tuple[_Header, memoryview]:
         raise ValueError(f"the header has {header_end} bytes, at most {_HEADER_BYTES_MAX}")
     header = _decode_header(view[_PREFIX.size : header_end])
     return header, view[header_end + -header_end % _ALIGNMENT :]
+
+
+def _count_record_fields(payload: Bytes) -> int:
+    header = memoryview(payload)[_PREFIX.size :][: _PREFIX.unpack_from(payload)[1]]
+    record = msgspec.msgpack.decode(header, type=list[msgspec.Raw])[0]
+    return len(msgspec.msgpack.decode(record, type=list[msgspec.Raw]))
 
 
 def _check_record(model: Model, record: TrainingRecord) -> None:
