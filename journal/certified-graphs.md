@@ -121,6 +121,9 @@ It checks only what follows a root, logarithm, power, division by a row's values
 Before that, 8 of 8 overflowing cases got an answer. ResNet-18, MobileNetV3, EfficientNet-B0, ViT-tiny and
 ConvNeXt get no node, in either precision. ConvNeXt V2 in INT8 goes from 539 nodes to 590; its speed was not measured. The pass takes up to 15 ms of CPU time a session.
 
+Of 300 random chains of operators on inputs of up to 1e12, seven still got an answer where PyTorch had NaN. In each, the variance of a layer or group normalisation
+overflowed, and the runtime returned zeros. Such a normalisation's rows now get a check of their sum of squares, which the counts above precede.
+
 | Option | Why not |
 | --- | --- |
 | Check every maximum and every rounding | Not built. It would also catch an overflow, but every network would pay, and a second reader of a layer's output prevents its fusion into an integer kernel |

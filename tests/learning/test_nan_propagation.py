@@ -77,6 +77,18 @@ def test_row_that_overflows_is_refused(function, large_value, is_int8):
     assert np.isfinite(features).all(axis=1).tolist() == [False] * 48 + [True] * 2
 
 
+@pytest.mark.parametrize(
+    "normalize",
+    [lambda x: functional.layer_norm(x, (4,)), lambda x: functional.group_norm(x, 1)],
+)
+def test_row_whose_variance_overflows_is_refused(normalize):
+    backbone = create_backbone(lambda: FunctionModule(lambda x: normalize(x * x)), ROWS.shape[1:])
+    prepared = backbone.prepare(backbone.initialize_weights(0), 1)
+    assert prepared.runtime == "onnxruntime"
+    features = prepared.compute_features(np.where(ROWS < 0, np.float32(1e11), ROWS))
+    assert np.isfinite(features).all(axis=1).tolist() == [False] * 48 + [True] * 2
+
+
 def test_graph_with_no_source_of_nan_gets_no_node():
     module = nn.Sequential(
         *(nn.Conv2d(2, 2, 1), nn.BatchNorm2d(2), nn.ReLU6(), nn.GELU(), nn.Sigmoid()),
