@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import simplejpeg
 import tritonclient.http as triton
 from PIL import Image, PngImagePlugin
 
@@ -161,6 +162,10 @@ def test_decoder_gets_no_metadata(monkeypatch, file, expected):
     images.add_file(file)
     images.decode_rows()
     assert encoded_images.open_image.call_args.args[0] == expected
+    monkeypatch.setattr(simplejpeg, "decode_jpeg", Mock(wraps=simplejpeg.decode_jpeg))
+    decode_file(file)
+    calls = simplejpeg.decode_jpeg.call_args_list or encoded_images.open_image.call_args_list
+    assert calls[-1].args[0] == expected
 
 
 @pytest.mark.filterwarnings("ignore:Corrupt EXIF")
