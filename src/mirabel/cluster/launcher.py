@@ -105,7 +105,9 @@ class Launcher:
             data_dir = str(box.data_dir.resolve())
             self._configs[box.id] = box
             self._box_hooks[box.id] = self._hooks.create_box_hooks(box)
-            self._cluster.boxes.append(BoxNode(id=box.id, url=url, pids=[], data_dir=data_dir))
+            grpc_url = f"{LOOPBACK_HOST}:{box.port}" if box.server.grpc else None
+            node = BoxNode(id=box.id, url=url, grpc_url=grpc_url, pids=[], data_dir=data_dir)
+            self._cluster.boxes.append(node)
         if not self._cluster.coordinators:
             raise InputError(f"{self._layout.directory} holds no coordinator configuration")
 

@@ -17,6 +17,7 @@ class Node(msgspec.Struct, kw_only=True):
 
 
 class BoxNode(Node, kw_only=True):
+    grpc_url: str | None = None  # as host:port
     server_pid: int = 0
     agent_pid: int = 0
     trainer_pid: int = 0

@@ -41,7 +41,7 @@ def test_pause_during_the_replies_of_a_native_batch_does_not_slow_the_estimate()
 @pytest.mark.parametrize(("error", "sample_count"), [(None, 1), ("truncated", 0)])
 def test_zeros_of_an_invalid_image_are_not_sampled_as_a_frame(error, sample_count):
     engine, _, shared_state = create_engine()
-    exchange = Mock(error=error, arrival_s=0.0, deadline_s=math.inf, id="")
+    exchange = Mock(error=error, arrival_s=0.0, deadline_s=math.inf, id="", task_indices=())
     exchange.kind.layout.pair_count = 1
     result = Mock(provenance=(1, 0, "fp32", False), labels=[0])
     AnswerSender(engine, Mock(), None, 0.15, False).send_answers([exchange], result)

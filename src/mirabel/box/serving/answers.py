@@ -59,6 +59,7 @@ class AnswerSender:
         """Without `result`, the model has raised an exception."""
         if result is None:
             for exchange in exchanges:
+                self._engine.counters.count_failure(exchange.task_indices, exchange.row_count)
                 exchange.content = _FAILURE_REPLY
                 exchange.connection.flush()
             return
@@ -103,10 +104,12 @@ class AnswerSender:
 
     def send_late(self, exchanges: Sequence[Any]) -> None:
         for exchange in exchanges:
+            self._engine.counters.count_failure(exchange.task_indices, exchange.row_count)
             exchange.content = LATE_REPLIES[self._engine.record_late_request(time.monotonic())]
             exchange.connection.flush()
 
     def _encode_failure(self, exchange: Exchange, now_s: float) -> bytes:
+        self._engine.counters.count_failure(exchange.task_indices, exchange.row_count)
         if now_s > exchange.deadline_s:
             return LATE_REPLIES[self._engine.record_late_request(now_s)]
         if exchange.error is not None:

@@ -491,6 +491,7 @@ class ConnectionPool:
         self.jobs = jobs
         self.settings = settings
         self.tls_context = tls_context
+        self.create_connection: Callable[[ConnectionPool, socket.socket], Connection] = Connection
         self.connections: set[Connection] = set()
         self.connections_by_descriptor: dict[int, Connection] = {}
         # Those with output that the kernel has not taken, and since when, the oldest first.
@@ -549,7 +550,7 @@ class ConnectionPool:
 
     def add_connection(self, client: socket.socket) -> Connection:
         client.setblocking(False)
-        connection = Connection(self, client)
+        connection = self.create_connection(self, client)
         self.connections.add(connection)
         self.connections_by_descriptor[client.fileno()] = connection
         self.loop.register(client.fileno(), connection.handle_events)

@@ -240,6 +240,7 @@ class InferenceEngine:
         """A refusal after the deadline counts as a late request, and not as refused rows."""
         if now_s - arrival_s > self._deadline_s:
             self.record_late_request(now_s, late_cause)
+            self.counters.count_failure(task_indices, row_count)
             return
         for task_index in task_indices:
             self._shared_state.refused[task_index] += row_count

@@ -71,6 +71,10 @@ class HttpFrontend:
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
         self.pool.refusal_counts = self.jobs.refusal_counts = engine.counters.refusals
         self.pool.on_late_refusal = functools.partial(engine.record_late_request, cause="refusal")
+        if settings.grpc:
+            from mirabel.box.serving.grpc.connection import NewConnection
+
+            self.pool.create_connection = functools.partial(NewConnection, engine)
         loop.take_events = Intake(self.pool, engine, inference.templates).read_requests
         self.acceptor = Acceptor(listener, self.pool, deadline_s)
 

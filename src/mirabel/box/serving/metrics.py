@@ -4,6 +4,7 @@ prometheus_client would block the loop for 2 ms. Label values are identifiers, a
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
@@ -28,9 +29,14 @@ class ServingCounters:
     late: dict[str, int] = field(
         default_factory=lambda: dict.fromkeys((*LATE_CAUSES, *DELAYED_REPLY_CAUSES), 0)
     )
+    # By task index: rows that got neither an answer nor a refusal within the deadline.
+    failed_rows: Counter[int] = field(default_factory=Counter)
     batch_count: int = 0
     latency_counts: list[int] = field(default_factory=lambda: [0] * (len(LATENCY_BOUNDS_S) + 1))
     latency_sum_s: float = 0.0
+
+    def count_failure(self, task_indices: Iterable[int], row_count: int) -> None:
+        self.failed_rows.update(dict.fromkeys(task_indices, row_count))
 
 
 def generate_metrics(

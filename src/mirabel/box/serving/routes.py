@@ -21,6 +21,7 @@ from mirabel.box.serving.metrics import CONTENT_TYPE, generate_metrics
 from mirabel.box.serving.outputs import ALL_TASKS, list_outputs
 from mirabel.box.serving.protocol import ENCODED_INPUT, JSON_LENGTH_HEADER, accepts_encoded_images
 from mirabel.box.serving.refusals import REFUSAL_REPLIES
+from mirabel.box.serving.repository import describe_statistics, list_models
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.security.label_credentials import read_label_credential
@@ -29,11 +30,12 @@ from mirabel.security.tls import is_loopback
 _JSON_BYTES_DEFAULT = 2 << 20
 _JSON_BYTES_PER_ELEMENT = 32
 _BINARY_BYTES_DEFAULT = 8 << 20
-_MODEL_PATH = re.compile(r"/v2/models/([^/]+)(?:/versions/([^/]+))?(/ready|/infer|/config)?")
+_INDEX_REQUEST_BYTES_MAX = 4096
+_MODEL_PATH = re.compile(r"/v2/models/([^/]+)(?:/versions/([^/]+))?(/ready|/infer|/config|/stats)?")
 _SERVER_METADATA = {
     "name": "mirabel",
     "version": __version__,
-    "extensions": ["binary_tensor_data", "model_configuration", "schedule_policy"],
+    "extensions": ["binary_tensor_data", "model_configuration", "schedule_policy", "statistics"],
 }
 
 
@@ -64,6 +66,7 @@ class Router:
             "/v2": lambda: encode_reply(_SERVER_METADATA),
             "/v2/health/live": lambda: encode_reply({"live": True}),
             "/v2/health/ready": self._describe_readiness,
+            "/v2/models//stats": self._describe_statistics,  # an empty name, as over gRPC
             "/metrics": self._describe_metrics,
         }
 
@@ -82,6 +85,10 @@ class Router:
             _check_method(head, "POST")
             self._check_credential(head)
             return functools.partial(self._labels.handle_request, head)
+        if path == "/v2/repository/index":
+            _check_method(head, "POST")
+            head.body_bytes_max = _INDEX_REQUEST_BYTES_MAX
+            return self._list_models
         if path in self._readers:
             _check_method(head, "GET", "HEAD")
             return _create_handler(head, self._readers[path])
@@ -121,6 +128,8 @@ class Router:
 
     def _describe_model(self, name: str, version: str | None, action: str | None) -> bytes:
         spec, loaded = self._inference.get_model().spec, self._engine.loaded
+        if (name, version, action) == ("stats", None, None) and name not in spec.task_names:
+            return self._describe_statistics()
         outputs = [output.describe_tensor(-1) for output in list_outputs(spec, name)]
         class_names = {
             task.name: task.class_names
@@ -129,6 +138,8 @@ class Router:
         }
         if version is not None:
             self._inference.check_version(version)
+        if action == "/stats":
+            return self._describe_statistics(name)
         if action == "/ready":
             is_ready = self._engine.closed_reason is None
             return encode_reply({"name": name, "ready": is_ready}, 200 if is_ready else 503)
@@ -149,6 +160,20 @@ class Router:
             versions = [str(loaded.version)] if loaded else []
             document |= {"versions": versions, "inputs": inputs, "outputs": outputs}
         return encode_reply(document)
+
+    def _describe_statistics(self, name: str | None = None) -> bytes:
+        task_names = self._inference.get_model().spec.task_names
+        statistics = [
+            describe_statistics(item, task_names, self._engine, self._shared_state)
+            for item in ([name] if name else [*task_names, ALL_TASKS])
+        ]
+        return encode_reply({"model_stats": statistics})
+
+    def _list_models(
+        self, connection: Connection, body: Body, arrival_s: float, now_s: float
+    ) -> bytes:
+        task_names = self._inference.get_model().spec.task_names
+        return encode_reply(list_models(task_names, self._engine, body))
 
     def _describe_metrics(self) -> bytes:
         names = [task.name for task in self._inference.get_tasks().values()]

@@ -41,6 +41,7 @@ from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory
 from mirabel.common.errors import InputError, OperationError
+from mirabel.common.extras import require_extra
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import get_policy
@@ -91,6 +92,8 @@ def create_listener(config: BoxConfig) -> socket.socket:
         )
     if config.server.label_credential_file and not is_loopback(str(address[0])):
         read_label_credential(config.server.label_credential_file)  # fails before the box starts
+    if config.server.grpc:
+        require_extra("grpc", "server.grpc")
     fleet = config.fleet
     tasks = get_policy(fleet.policy, fleet.policy_overrides).serving.tasks
     TaskDefaults(tasks, fleet.deadline_ms / 1000).check_settings(fleet.model.task_names)
@@ -139,7 +142,10 @@ def run_server(
 def _create_tls_context(settings: ServerSettings) -> ssl.SSLContext | None:
     if settings.certificate_file is None or settings.key_file is None:
         return None
-    return create_server_context(settings.certificate_file, settings.key_file)
+    context = create_server_context(settings.certificate_file, settings.key_file)
+    if settings.grpc:  # a client that offers both, such as curl, gets the first
+        context.set_alpn_protocols(["http/1.1", "h2"])
+    return context
 
 
 class _Server:

@@ -21,6 +21,9 @@ class ServerSettings(Settings, frozen=True, omit_defaults=True):
     # if an id repeats, its label can train another frame. Turn it on where the labels' source never
     # sees the answers and no id repeats, even after a reboot. See journal/label-tokens.md.
     unique_request_ids: bool = False
+    # Also answers gRPC on the same port. Off by default: it needs the `grpc` extra, and a request
+    # costs the server more than over HTTP. Turn it on for gRPC clients. See journal/grpc.md.
+    grpc: bool = False
 
     body_bytes_max: PositiveInt | None = None  # the default depends on the input's size
     header_bytes_max: PositiveInt = 16 << 10

@@ -48,21 +48,26 @@ def run_cluster(
     cores_per_box: options.CoresPerBoxOption = None,
     seed: options.ModelSeedOption = 1,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS although on loopback.")] = False,
+    grpc: Annotated[bool, typer.Option("--grpc", help="Boxes also answer gRPC.")] = False,
 ) -> None:
     """Run a cluster until SIGINT or SIGTERM. It resumes if the directory already holds one."""
     import dataclasses
 
     from mirabel.box.config import DeviceSettings
+    from mirabel.box.serving.settings import ServerSettings
     from mirabel.cli.fleet_setup import FleetOptions, migrate_small_steps, plan_fleet
     from mirabel.cli.model_setup import parse_dataset_options
     from mirabel.cluster.cores import assign_cores
     from mirabel.cluster.local import LocalCluster, plan_local_coordinator, reserve_stored_ports
     from mirabel.cluster.plan import LOCAL_RECORD_ROOT
     from mirabel.cluster.ports import PortReservation
+    from mirabel.common.extras import require_extra
     from mirabel.common.processes import raise_open_file_limit
     from mirabel.common.progress import print_step
     from mirabel.learning.fitting.initial_model import ModelSources
 
+    if grpc:
+        require_extra("grpc", "--grpc")
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     raise_open_file_limit()
@@ -76,6 +81,8 @@ def run_cluster(
         if layout.operator_config_file.exists():
             _check_resume_options(context, layout)
             reserve_stored_ports(layout, ports)
+            if grpc:
+                _enable_grpc(layout)
         else:
             assign_cores(os.sched_getaffinity(0), boxes, cores_per_box)  # fails before training
             fleet_options = FleetOptions(
@@ -105,6 +112,9 @@ def run_cluster(
             plan = dataclasses.replace(
                 stack.enter_context(planning), tls=tls, record_root=LOCAL_RECORD_ROOT
             )
+            server = ServerSettings(grpc=grpc)
+            box_plans = tuple(dataclasses.replace(box, server=server) for box in plan.boxes)
+            plan = dataclasses.replace(plan, boxes=box_plans)
         print_step("Starting the cluster")
         cluster = stack.enter_context(LocalCluster(data_dir, plan, cores_per_box=cores_per_box))
         nodes = cluster.read_nodes()
@@ -114,6 +124,21 @@ def run_cluster(
         for node in nodes.coordinators + nodes.boxes[:4]:
             print(f"  {node.id:15} {node.url}", flush=True)
         cluster.wait()
+
+
+def _enable_grpc(layout: FleetLayout) -> None:
+    """Set `server.grpc` in the file of each box of a stopped cluster."""
+    import tomllib
+
+    import tomli_w
+
+    from mirabel.common.files import write_atomically
+
+    for path in layout.list_config_files("box"):
+        document = tomllib.loads(path.read_text("utf-8-sig"))
+        if not document.setdefault("server", {}).get("grpc"):
+            document["server"]["grpc"] = True
+            write_atomically(path, tomli_w.dumps(document).encode())
 
 
 def _choose_coordinator_count(requested_count: int | None) -> int:
@@ -153,7 +178,11 @@ def _check_resume_options(context: typer.Context, layout: FleetLayout) -> None:
         stored_values["device"] = read_toml(box_files[0], BoxConfig).device.kind
     for name, value in context.params.items():
         source = context.get_parameter_source(name)
-        if name in ("data_dir", "cores_per_box") or source is None or source.name == "DEFAULT":
+        if (
+            name in ("data_dir", "cores_per_box", "grpc")
+            or source is None
+            or source.name == "DEFAULT"
+        ):
             continue
         option = "--task" if name == "tasks" else f"--{name.replace('_', '-')}"
         if name not in stored_values:

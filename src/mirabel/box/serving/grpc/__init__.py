@@ -1,0 +1,1 @@
+"""The Open Inference Protocol over gRPC, on the HTTP port. Its modules need the `grpc` extra."""

@@ -1,0 +1,108 @@
+"""Pass one gRPC message through the handler of its HTTP route."""
+
+import dataclasses
+import time
+from collections.abc import Callable
+from typing import Protocol, cast
+
+from mirabel.box.serving.connection import Connection, ConnectionPool
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.grpc import translation
+from mirabel.box.serving.http import Body, RequestHead, decompress_body
+from mirabel.box.serving.jobs import Job, PendingReply, Reply, Steps, encode_exception
+from mirabel.box.serving.refusals import REFUSAL_REPLIES
+
+
+class ReplyStream(Protocol):
+    method: str
+
+    def send_reply(self, request_id: str, reply: bytes) -> None: ...
+
+    def can_send_at_once(self, byte_count: int) -> bool: ...
+
+
+def get_message_limits(pool: ConnectionPool) -> RequestHead:
+    """Return the head of a compressed binary inference request, whose limits a message has."""
+    head, _ = pool.heads.add_head(translation.encode_request_head("ModelInfer", "_", "", 0, 0))
+    return dataclasses.replace(head, is_compressed=True)
+
+
+class Call:
+    """To a handler it is a `Connection` with one request, since no reply waits for another."""
+
+    replies = ()
+    flushed_count = 0
+
+    def __init__(
+        self, pool: ConnectionPool, engine: InferenceEngine, stream: ReplyStream, arrival_s: float
+    ) -> None:
+        self._pool = pool
+        self._engine = engine
+        self._stream = stream
+        self._arrival_s = arrival_s
+        self._request_id = ""
+        self._request: tuple[bytes, bytes] | None = None  # its HTTP head and body
+        self._pending_reply: PendingReply | None = None
+
+    def start(self, message: Body, is_compressed: bool) -> None:
+        steps = self._translate_message(message, is_compressed)
+        job = Job(steps, len(message), self._check_expiry, check_expiry=self._check_expiry)
+        self._run_job(job, self._call_handler)
+
+    def send_reply(self, reply: PendingReply, content: bytes, has_version: bool = True) -> bool:
+        self._accept_reply(content)
+        return True
+
+    def flush(self) -> None:
+        if self._pending_reply is not None and self._pending_reply.content is not None:
+            self._accept_reply(self._pending_reply.content)
+
+    def can_send_at_once(self, byte_count: int) -> bool:
+        return self._stream.can_send_at_once(byte_count)
+
+    def delay_swap_for(self, reply: Reply) -> None:
+        """The stream does that for every response that it cannot send at once."""
+
+    def _translate_message(self, message: Body, is_compressed: bool) -> Steps[Reply]:
+        if is_compressed:
+            message = yield from decompress_body(get_message_limits(self._pool), message)
+        request = yield from translation.parse_message(self._stream.method, message)
+        self._request_id = getattr(request, "id", "")
+        self._request = yield from translation.translate_request(self._stream.method, request)
+        return b""
+
+    def _check_expiry(self, now_s: float) -> bytes | None:
+        """The tasks of a message that is not yet translated are unknown, so none counts it."""
+        if (reason := self._engine.check_decoding(self._arrival_s, now_s)) is None:
+            return None
+        self._engine.count_refusal(reason, (), 1)
+        self._engine.record_sent_refusal((), 1, self._arrival_s, "refusal", now_s)
+        return REFUSAL_REPLIES[reason]
+
+    def _call_handler(self, error_reply: Reply) -> None:
+        """`error_reply` is the result of the translation, if that has failed."""
+        if self._request is None:
+            self._accept_reply(error_reply)
+            return
+        (head_text, body), self._request, heads = self._request, None, self._pool.heads
+        try:
+            _, handler = heads.entries.get(head_text) or heads.add_head(head_text)
+            result = handler(cast(Connection, self), body, self._arrival_s, time.monotonic())
+        except Exception as error:
+            result = encode_exception(error)
+        if isinstance(result, Job):
+            self._run_job(result, self._accept_reply)
+        else:
+            self._accept_reply(result)
+
+    def _run_job(self, job: Job, on_done: Callable[[Reply], None]) -> None:
+        if (reply := self._pool.jobs.start_job(job, on_done)) is not None:
+            on_done(reply)
+
+    def _accept_reply(self, reply: Reply) -> None:
+        if isinstance(reply, bytes):
+            self._pending_reply = None  # it refers to this call, and no collection frees a cycle
+            self._stream.send_reply(self._request_id, reply)
+        else:
+            self._pending_reply = reply
+            self.flush()

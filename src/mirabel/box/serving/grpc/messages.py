@@ -1,0 +1,91 @@
+"""The fields of the protocol's protobuf messages that a box reads or writes.
+
+They have a descriptor pool of their own, since tritonclient and kserve each register the same names
+in the default pool. Unlike protoc's output, this table is not tied to one release of protobuf.
+"""
+
+from typing import Any
+
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+
+_Field = descriptor_pb2.FieldDescriptorProto
+_NAME_AND_VERSION = "string name 1, string version 2"
+_TENSOR = "string name 1, string datatype 2, repeated int64 shape 3"
+_INFERENCE = "string model_name 1, string model_version 2, string id 3, map Parameter parameters 4"
+_CONFIG_TENSOR = "string name 1, DataType data_type 2"
+_DATA_TYPES = "INVALID BOOL UINT8 UINT16 UINT32 UINT64 INT8 INT16 INT32 INT64 FP16 FP32 FP64 STRING"
+# Each field is "[repeated|map] TYPE NAME NUMBER". The keys of a map are strings.
+_MESSAGES = {
+    "ServerLiveRequest": "",
+    "ServerLiveResponse": "bool live 1",
+    "ServerReadyRequest": "",
+    "ServerReadyResponse": "bool ready 1",
+    "ServerMetadataRequest": "",
+    "ServerMetadataResponse": f"{_NAME_AND_VERSION}, repeated string extensions 3",
+    "ModelReadyRequest": _NAME_AND_VERSION,
+    "ModelReadyResponse": "bool ready 1",
+    "ModelMetadataRequest": _NAME_AND_VERSION,
+    "ModelMetadataResponse": "string name 1, repeated string versions 2, string platform 3, "
+    "repeated Tensor inputs 4, repeated Tensor outputs 5",
+    "ModelConfigRequest": _NAME_AND_VERSION,
+    "ModelConfigResponse": "Config config 1",
+    "Config": "string name 1, string platform 2, int32 max_batch_size 4, repeated ConfigInput "
+    "input 5, repeated ConfigOutput output 6, map ConfigParameter parameters 14",
+    "ConfigInput": f"{_CONFIG_TENSOR}, repeated int64 dims 4, bool optional 8",
+    "ConfigOutput": f"{_CONFIG_TENSOR}, repeated int64 dims 3",
+    "ConfigParameter": "string string_value 1",
+    "ModelStatisticsRequest": _NAME_AND_VERSION,
+    "ModelStatisticsResponse": "repeated Statistics model_stats 1",
+    "Statistics": f"{_NAME_AND_VERSION}, uint64 inference_count 4, uint64 execution_count 5, "
+    "Durations inference_stats 6",
+    "Durations": "Duration success 1, Duration fail 2",
+    "Duration": "uint64 count 1, uint64 ns 2",
+    "RepositoryIndexRequest": "bool ready 2",
+    "RepositoryIndexResponse": "repeated IndexEntry models 1",
+    "IndexEntry": f"{_NAME_AND_VERSION}, string state 3, string reason 4",
+    "ModelInferRequest": f"{_INFERENCE}, repeated Tensor inputs 5, "
+    "repeated RequestedOutput outputs 6, repeated bytes raw_input_contents 7",
+    "ModelInferResponse": f"{_INFERENCE}, repeated Tensor outputs 5, "
+    "repeated bytes raw_output_contents 6",
+    "ModelStreamInferResponse": "string error_message 1, ModelInferResponse infer_response 2",
+    "Tensor": f"{_TENSOR}, Contents contents 5",
+    "RequestedOutput": "string name 1, map Parameter parameters 2",
+    "Contents": "repeated int32 int_contents 2, repeated int64 int64_contents 3, repeated uint32 "
+    "uint_contents 4, repeated float fp32_contents 6, repeated bytes bytes_contents 8",
+    "Parameter": "bool bool_param 1, int64 int64_param 2, string string_param 3, "
+    "double double_param 4, uint64 uint64_param 5",
+}
+
+
+def _add_fields(message: descriptor_pb2.DescriptorProto, declarations: str) -> None:
+    for declaration in filter(None, declarations.split(", ")):
+        *modifier, type_name, name, number = declaration.split()
+        label = _Field.LABEL_REPEATED if modifier else _Field.LABEL_OPTIONAL
+        field = message.field.add(name=name, number=int(number), label=label)
+        if modifier == ["map"]:
+            entry = message.nested_type.add(name=f"{name.title()}Entry")
+            entry.options.map_entry = True
+            _add_fields(entry, f"string key 1, {type_name} value 2")
+            field.type_name = entry.name
+        elif type_name.islower():
+            field.type = _Field.Type.Value(f"TYPE_{type_name.upper()}")
+        else:
+            field.type_name = type_name
+        if message.name == "Parameter":
+            field.oneof_index = 0
+
+
+def _create_message_types() -> dict[str, Any]:
+    file = descriptor_pb2.FileDescriptorProto(name="inference.proto", syntax="proto3")
+    data_types = file.enum_type.add(name="DataType")
+    for number, name in enumerate(_DATA_TYPES.split()):
+        data_types.value.add(name=f"TYPE_{name}", number=number)
+    for name, declarations in _MESSAGES.items():
+        message = file.message_type.add(name=name)
+        if name == "Parameter":
+            message.oneof_decl.add(name="value")
+        _add_fields(message, declarations)
+    return message_factory.GetMessages([file], descriptor_pool.DescriptorPool())
+
+
+MESSAGE_TYPES = _create_message_types()

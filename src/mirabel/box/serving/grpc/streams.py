@@ -1,0 +1,152 @@
+"""One HTTP/2 stream: gRPC's message framing, flow control and status."""
+
+import logging
+import math
+import time
+from typing import Protocol, cast
+from urllib.parse import quote
+
+from h2.connection import H2Connection
+
+from mirabel.box.serving.connection import Connection, ConnectionPool
+from mirabel.box.serving.grpc.translation import STREAMING_METHOD, translate_reply
+from mirabel.box.serving.http import HttpError, RequestHead
+
+logger = logging.getLogger(__name__)
+
+_PREFIX_BYTES = 5  # a message's compression flag and length
+_HEADERS = [(b":status", b"200"), (b"content-type", b"application/grpc")]
+_STATUS_CODES = {400: 3, 404: 5, 408: 4, 413: 8, 501: 12, 503: 14, 504: 4}  # by HTTP status
+_INTERNAL_STATUS_CODE = 13
+_ERROR_LENGTH_MAX = 512  # clients refuse trailers above 8 KiB
+_CANCEL = 8  # an error code of RST_STREAM
+
+
+class Transport(Protocol):
+    session: H2Connection
+    has_unsent_version: bool
+
+    def remove_stream(self, stream: "Stream") -> None: ...
+
+    def can_send_at_once(self, byte_count: int) -> bool: ...
+
+    def flush(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Stream:
+    """While flow control holds back its output, it is one of the pool's blocked connections.
+
+    It then delays a swap, and counts against `buffered_bytes_max`, as an unread HTTP reply does.
+    """
+
+    has_unsent_version = True
+
+    def __init__(self, pool: ConnectionPool, transport: Transport, id: int, method: str) -> None:
+        self.id = id
+        self.method = method
+        self.input = bytearray()
+        self.pending_count = 0  # of the messages that await their reply
+        self.has_input_ended = False
+        self.accepts_messages = True
+        self.blocked_at_s = math.inf
+        self._pool = pool
+        self._transport = transport
+        self._output = bytearray()
+        self._status = [(b"grpc-status", b"0")]
+        self._has_sent_headers = self._is_removed = False
+
+    def take_message(self, limits: RequestHead) -> tuple[bytearray, bool] | None:
+        """Return the next complete message, and whether it is compressed. May raise `HttpError`."""
+        if len(self.input) >= _PREFIX_BYTES:
+            byte_count = int.from_bytes(self.input[1:_PREFIX_BYTES])
+            limits.check_body_size(byte_count)
+            if len(self.input) >= (end := _PREFIX_BYTES + byte_count):
+                message = self.input[_PREFIX_BYTES:end], bool(self.input[0])
+                del self.input[:end]
+                self.pending_count += 1
+                self.accepts_messages = self.method == STREAMING_METHOD
+                return message
+        if self.has_input_ended and (self.input or self.method != STREAMING_METHOD):
+            raise HttpError(400, "the stream has ended without a complete message")
+        return None
+
+    def end_input(self, error: HttpError | None = None) -> None:
+        """Finish after the pending replies. `error` is the status, unless the call is complete."""
+        if error is not None and self.accepts_messages:
+            self._set_error(error)
+        self.accepts_messages = False
+        self.send_output()
+
+    def can_send_at_once(self, byte_count: int) -> bool:
+        if self._is_removed or self._output:
+            return False
+        window_bytes = self._transport.session.local_flow_control_window(self.id)
+        return byte_count <= window_bytes and self._transport.can_send_at_once(byte_count)
+
+    def send_reply(self, request_id: str, reply: bytes) -> None:
+        """Send the response for the HTTP `reply`. The engine calls this, so it must not raise."""
+        if self._is_removed:
+            return
+        self.pending_count -= 1
+        try:
+            try:
+                message = translate_reply(self.method, request_id, reply)
+                self._output += b"\0%b%b" % (len(message).to_bytes(4), message)
+                self._pool.unsent_bytes += _PREFIX_BYTES + len(message)
+            except HttpError as error:
+                self._set_error(error)
+            self.send_output()
+        except Exception:
+            logger.exception("connection_failed")
+            self._transport.close()
+        self._transport.flush()
+
+    def send_output(self) -> None:
+        """Give the session what flow control allows, and the status after the last response."""
+        if self._is_removed:
+            return
+        session, output = self._transport.session, self._output
+        if output and not self._has_sent_headers:
+            session.send_headers(self.id, _HEADERS)
+            self._has_sent_headers = True
+        while output and (window_bytes := session.local_flow_control_window(self.id)) > 0:
+            data = bytes(output[: min(window_bytes, session.max_outbound_frame_size)])
+            session.send_data(self.id, data)
+            del output[: len(data)]
+            self._pool.unsent_bytes -= len(data)
+            self._transport.has_unsent_version = True
+        self._record_blocking()
+        if not (output or self.pending_count or self.accepts_messages or self._is_removed):
+            trailers = self._status if self._has_sent_headers else _HEADERS + self._status
+            session.send_headers(self.id, trailers, end_stream=True)
+            if not self.has_input_ended:
+                session.reset_stream(self.id)
+            self.discard()
+
+    def close(self) -> None:
+        """Cancel the call, whose client does not read its responses."""
+        self._transport.session.reset_stream(self.id, _CANCEL)
+        self.discard()
+        self._transport.flush()
+
+    def discard(self) -> None:
+        self._is_removed, self.accepts_messages = True, False
+        self._pool.unsent_bytes -= len(self._output)
+        self._output.clear()
+        self._record_blocking()
+        self._transport.remove_stream(self)
+
+    def _record_blocking(self) -> None:
+        blocked, key = self._pool.blocked_connections, cast(Connection, self)
+        if self._output:
+            self.blocked_at_s = blocked.setdefault(key, time.monotonic())
+            self._pool.limit_unsent_bytes()
+        elif blocked.pop(key, None):
+            self.blocked_at_s = math.inf
+
+    def _set_error(self, error: HttpError) -> None:
+        code = _STATUS_CODES.get(error.status, _INTERNAL_STATUS_CODE)
+        message = quote(str(error)[:_ERROR_LENGTH_MAX], safe=" '(),:;=[]")
+        self._status = [(b"grpc-status", b"%d" % code), (b"grpc-message", message.encode())]
