@@ -1,0 +1,50 @@
+"""Convert a decoded frame to a model's input, as a box would convert a file of that frame."""
+
+import struct
+
+from av import VideoFrame
+from av.video.reformatter import Interpolation, VideoReformatter
+from PIL import Image
+
+from mirabel.learning.datasets.images import decode_image
+
+# FFmpeg scales and converts in one pass, to this multiple of the input's size. The datasets' filter
+# does the rest, so that the model sees frames like those that it was trained on.
+_OVERSAMPLING = 2
+_INTERPOLATION = Interpolation.AREA | Interpolation.ACCURATE_RND | Interpolation.FULL_CHR_H_INT
+_DISPLAY_MATRIX = struct.Struct("2i4x2i")  # the first two rows and columns
+
+
+class FrameConverter:
+    def __init__(self, input_shape: tuple[int, ...]) -> None:
+        self._input_shape = input_shape
+        self._reformatter = VideoReformatter()
+
+    def convert_frame(self, frame: VideoFrame) -> bytes:
+        """Return upright, full-range RGB or grey pixels, by the frame's own colour metadata."""
+        transpositions = _list_transpositions(frame)
+        height, width = (_OVERSAMPLING * side for side in self._input_shape[:2])
+        if Image.Transpose.TRANSPOSE in transpositions:
+            height, width = width, height
+        size = min(width, frame.width), min(height, frame.height)
+        rgb = self._reformatter.reformat(
+            frame, *size, "rgb24", interpolation=_INTERPOLATION, threads=1
+        )
+        image = Image.fromarray(rgb.to_ndarray())
+        for transposition in transpositions:
+            image = image.transpose(transposition)
+        return decode_image(image, self._input_shape).tobytes()
+
+
+def _list_transpositions(frame: VideoFrame) -> list[Image.Transpose]:
+    """The matrix displays pixel (x, y) at (ax + cy, bx + dy). Angles round to quarter turns."""
+    if (matrix := frame.side_data.get("DISPLAYMATRIX")) is None:
+        return []
+    a, b, c, d = _DISPLAY_MATRIX.unpack_from(bytes(matrix))
+    is_transposed = abs(b) > abs(a)
+    conditions = {
+        Image.Transpose.TRANSPOSE: is_transposed,
+        Image.Transpose.FLIP_LEFT_RIGHT: (c if is_transposed else a) < 0,
+        Image.Transpose.FLIP_TOP_BOTTOM: (b if is_transposed else d) < 0,
+    }
+    return [transposition for transposition, applies in conditions.items() if applies]

@@ -1,0 +1,139 @@
+"""Read a video file at its own speed, or a stream through any number of reconnections.
+
+A URL can hold a password in several places, so no message has any part of it. FFmpeg's errors
+quote the URL, except in `strerror`.
+"""
+
+import math
+import re
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import av
+
+from mirabel.camera.timing import STALE_AGE_S, CaptureClock
+from mirabel.common.backoff import generate_backoffs
+from mirabel.common.errors import InputError
+
+_STREAM_SCHEMES = ("rtsp", "rtsps", "http", "https", "tcp", "udp")
+_SCHEME = re.compile(r"([a-zA-Z]+)://")
+# The default analysis reads ahead for up to 5 s, and those frames would then look fresh.
+_STREAM_OPTIONS = {"rtsp_flags": "prefer_tcp", "analyzeduration": "300000", "fpsprobesize": "0"}
+_RECONNECTION_DELAYS_S = (0.2, 2.0)
+_KEYFRAME_INTERVAL_MAX_S = 60.0
+_WAIT_MIN_S = 0.002  # a read that took longer, beyond its CPU time, has waited for the source
+_DEFAULT_FRAMES_PER_S = 25
+
+
+@dataclass(frozen=True)
+class SourceFrame:
+    picture: av.VideoFrame | None  # None if it is damaged or stale
+    captured_at_s: float
+    position_s: float
+
+
+class _SourceError(Exception):
+    pass
+
+
+class VideoSource:
+    def __init__(self, location: str, timeout_s: float, report: Callable[[str], None]) -> None:
+        """`report` gets a message when a stream fails in a new way, and when it recovers."""
+        self._timeout_s = timeout_s
+        self._report = report
+        match = _SCHEME.match(location)
+        scheme = match[1].lower() if match else "file"
+        self._is_file = self.is_recording = scheme == "file"
+        self._is_http = scheme.startswith("http")
+        if scheme in _STREAM_SCHEMES:
+            self._url = scheme + location[len(scheme) :]
+            return
+        path = location[match.end() :] if match else location
+        if not self._is_file or not Path(path).exists():
+            name = "" if re.search("[:@?]", location) else f" {location}"
+            schemes = ", ".join(_STREAM_SCHEMES)
+            raise InputError(f"SOURCE{name} is neither a file nor a URL with one of {schemes}")
+        self._url = f"file:{path}"
+
+    def generate_frames(self) -> Iterator[SourceFrame]:
+        """Yield each frame once it is due. Only a recording ends, or raises `InputError`."""
+        delays, failure = generate_backoffs(*_RECONNECTION_DELAYS_S), None
+        while True:
+            try:
+                for frame in self._read_connection():
+                    if failure is not None and frame.picture is not None:
+                        self._report("the source is connected")
+                        delays, failure = generate_backoffs(*_RECONNECTION_DELAYS_S), None
+                    yield frame
+                if self.is_recording:
+                    return
+                reason = "the stream has ended"
+            except av.ExitError:
+                reason = f"no data for {self._timeout_s:g} s"
+            except av.FFmpegError as error:
+                reason = error.strerror
+            except _SourceError as error:
+                reason = str(error)
+            if self.is_recording:
+                raise InputError(f"cannot read SOURCE as a video: {reason}")
+            if reason != failure:
+                self._report(f"the source has failed ({reason}); reconnecting")
+            failure = reason
+            time.sleep(next(delays))
+
+    def _read_connection(self) -> Iterator[SourceFrame]:
+        options, timeout_s = ({}, None) if self._is_file else (_STREAM_OPTIONS, self._timeout_s)
+        with av.open(self._url, container_options=options, timeout=timeout_s) as container:
+            if (stream := container.streams.best("video")) is None or not stream.cctx:
+                raise _SourceError("it has no video stream that can be decoded")
+            is_image = container.format.name.endswith(("_pipe", "image2"))  # a snapshot URL
+            self.is_recording |= self._is_http and bool(container.duration) and not is_image
+            clock, fresh_at_s = CaptureClock(self.is_recording), time.monotonic()
+            for picture, has_waited in self._decode_stream(container, stream):
+                now_s = time.monotonic()
+                if picture is None:
+                    yield SourceFrame(None, now_s, clock.position_s)
+                    continue
+                rate = stream.cctx.framerate or _DEFAULT_FRAMES_PER_S
+                captured_at_s = clock.add_frame(picture.time, float(1 / rate), has_waited, now_s)
+                if is_fresh := now_s - captured_at_s <= STALE_AGE_S:
+                    time.sleep(max(0.0, captured_at_s - now_s))
+                    fresh_at_s = math.inf
+                elif now_s - (fresh_at_s := min(fresh_at_s, now_s)) > self._timeout_s:
+                    if not self.is_recording:
+                        raise _SourceError("decoding is slower than the stream")
+                    clock.restart(now_s)
+                is_usable = is_fresh and not picture.is_corrupt
+                yield SourceFrame(picture if is_usable else None, captured_at_s, clock.position_s)
+
+    def _decode_stream(
+        self, container: av.container.InputContainer, stream: av.VideoStream
+    ) -> Iterator[tuple[av.VideoFrame | None, bool]]:
+        """Yield each picture, or None for a damaged packet, and whether its read has waited."""
+        has_picture, packets = False, container.demux()
+        read_at_s = decoded_at_s = time.monotonic()
+        waited_s = 0.0
+        while True:
+            idle_s = time.monotonic() - time.thread_time()
+            if (packet := next(packets, None)) is None:
+                break
+            now_s = time.monotonic()
+            waited_s += now_s - time.thread_time() - idle_s
+            if packet.stream is stream:
+                try:
+                    pictures = stream.decode(packet)
+                except av.FFmpegError:
+                    pictures = [None]
+                for picture in pictures:
+                    yield picture, waited_s > _WAIT_MIN_S
+                read_at_s, waited_s = time.monotonic(), 0.0
+                if any(picture is not None for picture in pictures):
+                    has_picture, decoded_at_s = True, read_at_s
+            elif now_s - read_at_s > self._timeout_s and not self.is_recording:
+                raise _SourceError(f"no video for {self._timeout_s:g} s")  # but audio, for example
+            if now_s - decoded_at_s > _KEYFRAME_INTERVAL_MAX_S:
+                break
+        if not has_picture:
+            raise _SourceError("no frame can be decoded")
