@@ -103,6 +103,32 @@ groups:
             {{ $labels.task }} is wrong on {{ $value | humanizePercentage }} more labels than under
             earlier versions. If no drift explains it, run `mirabel freeze` and `mirabel rollback`.
 
+      - alert: MirabelCanaryWorse
+        expr: max(mirabel_canary_worse) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The canary is clearly worse. `mirabel rollout abort` withdraws it.
+
+      - alert: MirabelRolloutWithdrawn
+        expr: max(mirabel_rollout_state{state="withdrawn"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout withdrew its model. `mirabel status` gives the reason.
+
+      - alert: MirabelRolloutWaiting
+        expr: min(mirabel_rollout_state{state="waiting"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout has been waiting for 30 minutes. `mirabel status` gives the reason.
+
+      - alert: MirabelModelLoadFailed
+        expr: max(mirabel_fleet_failed_loads) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} boxes cannot load a model. `mirabel status` names them."
+
       - alert: MirabelFleetLate
         expr: max(increase(mirabel_fleet_late_total[5m])) > 0
         labels: {severity: warning}

@@ -15,6 +15,7 @@ import zlib
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from mirabel.box.cameras import CameraTable
@@ -27,6 +28,7 @@ from mirabel.learning.training.adaptation import HEAD_BYTES_MAX, AdaptedHeads
 from mirabel.learning.variants.selection import SWITCH_REASONS
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.meter import IdleAccount
+from mirabel.wire.boxes import LOAD_ERROR_LENGTH_MAX, LoadFailure
 
 # The agent empties the ring every 2.5 s, so this many rows cover 1,600 labels a second.
 RING_ROW_COUNT = 4096
@@ -212,6 +214,7 @@ class SharedState:
         self._task_count[0] = model.task_count
         self._serving_model = _allocate_counters(2)  # version and variant
         self._wake_count = _allocate_counters(1)
+        self._load_failure = _Record(b"", 64 + 4 * LOAD_ERROR_LENGTH_MAX)
         self.server_read_failure_count = _allocate_counters(1)  # of model and base files
         self._swaps = _Record(
             _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
@@ -281,6 +284,19 @@ class SharedState:
             version, Path(path), variant, Path(stable_path) if cameras else None, cameras
         )
         return announcement if version else None
+
+    def record_load_failure(self, version: int, variant: int, error: str) -> None:
+        failure = LoadFailure.from_error(version, variant, error)
+        self._load_failure.write(msgspec.msgpack.encode((failure, time.monotonic())))
+
+    def get_load_failure(self) -> tuple[LoadFailure | None, float]:
+        """Return the server's last failure, and its time."""
+        content = self._load_failure.read()
+        return (
+            msgspec.msgpack.decode(content, type=tuple[LoadFailure, float])
+            if content
+            else (None, 0.0)
+        )
 
     def get_serving_version(self) -> int:
         """Return the version that the server answers with, or 0 if it has none."""

@@ -16,6 +16,7 @@ from mirabel.wire.operator import (
     LiveError,
     ReplicaStatus,
 )
+from mirabel.wire.rollouts import CanaryStatus, Rollout
 
 # Text from the fleet is printed as text, never interpreted as markup.
 _console = Console(markup=False, highlight=False)
@@ -41,6 +42,8 @@ class StatusSummary(msgspec.Struct):
     node_ids_without_record: tuple[str, ...] = ()
     live_errors: tuple[LiveError, ...] = ()
     gateways: tuple[GatewayStatus, ...] = ()
+    rollout: Rollout | None = None
+    canary: CanaryStatus | None = None
 
 
 def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
@@ -69,7 +72,8 @@ def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> Sta
         _, newest = max(candidates, key=lambda candidate: candidate[0])
         summary.fleet, summary.task_weights = newest.fleet, newest.task_weights
         summary.box_counts_by_version = newest.box_counts_by_version
-        summary.live_errors = newest.live_errors
+        summary.live_errors, summary.canary = newest.live_errors, newest.canary
+        summary.rollout = newest.fleet.rollout if newest.fleet else None
     return summary
 
 
@@ -96,7 +100,25 @@ def format_fleet_state(state: FleetState) -> str:
     progress = "is frozen" if state.frozen else f"closes in {max(state.remaining_s, 0):.0f} s"
     numbers = [f"{item.variant}{' (canary)' * item.canary}" for item in state.model.variants]
     variants = f", with variant{'s' * (len(numbers) > 1)} {', '.join(numbers)}" if numbers else ""
-    return f"Version {state.model.version} is current{variants}. Round {state.round} {progress}."
+    text = f"Version {state.model.version} is current{variants}. Round {state.round} {progress}."
+    if (rollout := state.rollout) is None:
+        return text
+    outcome = f"is at {rollout.format_stage()}"
+    if rollout.state == "completed":
+        outcome = "is completed"
+    elif not rollout.is_running:
+        outcome = f"was {rollout.state} at {rollout.format_stage()}: {rollout.reason}"
+    return f"{text}\nThe rollout of version {rollout.version} {outcome}."
+
+
+def _format_canary(canary: CanaryStatus) -> str:
+    text = f"Boxes on the canary: {canary.box_count}. "
+    if canary.waiting_reason:
+        return (
+            f"{text}The rollout is waiting: {canary.waiting_reason}. "
+            "To decide yourself, run `mirabel rollout advance`, `promote` or `rollout abort`."
+        )
+    return f"{text}Its verdict is {canary.verdict}: {canary.reason}."
 
 
 def format_small_steps(is_shared: bool) -> str:
@@ -107,7 +129,9 @@ def format_small_steps(is_shared: bool) -> str:
 
 def print_status(summary: StatusSummary) -> None:
     if summary.fleet:
-        _console.print(format_fleet_state(summary.fleet))
+        _console.print(format_fleet_state(summary.fleet), soft_wrap=True)
+        if summary.canary:
+            _console.print(_format_canary(summary.canary), soft_wrap=True)
         _console.print(format_small_steps(summary.fleet.shares_small_steps))
     if summary.task_weights:
         _console.print(f"Task weights: {_format_weights(summary.task_weights)}")

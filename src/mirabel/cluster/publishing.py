@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Literal
 from urllib.parse import urlencode
 
 import msgspec
@@ -18,13 +19,22 @@ from mirabel.learning.datasets.datasets import (
 )
 from mirabel.learning.model.model_files import InvalidModelError, decode_tensors
 from mirabel.learning.model.spec import ModelSpec, TaskKind
-from mirabel.wire.operator import parse_tags
+from mirabel.wire.operator import FleetState, parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
+from mirabel.wire.rollouts import parse_stages
 
 
 def publish_model(
-    client: OperatorClient, path: Path, canary_tag: str | None = None, force: bool = False
+    client: OperatorClient,
+    path: Path,
+    canary_tag: str | None = None,
+    force: bool = False,
+    stages: str | None = None,
 ) -> Publication:
+    if stages is not None:
+        parse_stages(stages)
+        if canary_tag is not None:
+            raise InputError("--canary and --stages each choose the boxes; pass only one")
     try:
         _check_size(path, path.stat().st_size)
         content = path.read_bytes()
@@ -38,6 +48,8 @@ def publish_model(
     query = f"force={str(force).lower()}"
     if canary_tag is not None:
         query += f"&{urlencode({'canary': canary_tag})}"
+    if stages is not None:
+        query += f"&{urlencode({'stages': stages})}"
     reply = client.publish_content(content, query)
     return msgspec.json.decode(reply, type=Publication)
 
@@ -48,6 +60,11 @@ def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
     return msgspec.json.decode(
         client.send_with_failover("POST", path, None, REPLY_TIMEOUT_S), type=Publication
     )
+
+
+def change_rollout(client: OperatorClient, action: Literal["advance", "abort"]) -> FleetState:
+    reply = client.send_with_failover("POST", f"/v1/admin/rollout/{action}", None, REPLY_TIMEOUT_S)
+    return msgspec.json.decode(reply, type=FleetState)
 
 
 def replace_gate_data(

@@ -30,6 +30,7 @@ from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.restarts import restart_on_error, run_until_signal
+from mirabel.coordinator.rollouts.driver import drive_rollouts
 from mirabel.coordinator.rounds.deadline import keep_deadline
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.coordinator.storage.backup import seed_from_backup
@@ -103,6 +104,7 @@ async def _run_tasks(node: Node, gateways: GatewayRoutes, own_gateway: Gateway |
         tasks.create_task(node.disk.probe_periodically())
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
+        tasks.create_task(restart_on_error(drive_rollouts, node))
         tasks.create_task(restart_on_error(node.outdated_state.follow_commands))
         tasks.create_task(keep_deadline(node, started_at))
         tasks.create_task(RoundTimer(node).close_rounds())

@@ -224,7 +224,12 @@ class Node:
         head = view.get_head()
         is_shared = self.aggregator.policy.variants.resolve_small_steps(head.shares_small_steps)
         return FleetState(
-            head.round, view.get_remaining_s(), head.frozen, head.current.pointer, is_shared
+            head.round,
+            view.get_remaining_s(),
+            head.frozen,
+            head.current.pointer,
+            is_shared,
+            head.rollout,
         )
 
     def get_status(self) -> ReplicaStatus:

@@ -156,7 +156,9 @@ class FleetFollower:
     def create_pointer(self, box_id: str, reference_checksum: int | None = None) -> ModelPointer:
         _, offer = self.get_state()
         tags = self._tags.get(box_id, {})
-        return create_box_pointer(offer.version, offer.table, box_id, tags, reference_checksum)
+        return create_box_pointer(
+            offer.version, offer.table, box_id, tags, reference_checksum, offer.rollout
+        )
 
     async def _fetch_view(self, **fields: Any) -> FleetView:
         cursor, sent_s = self._view.cursor if self._view else Cursor(), time.monotonic()

@@ -45,6 +45,8 @@ BASE_VERSION_HEADER = "Mirabel-Base-Version"
 DEFERRED_RECEIPT_HEADER = "Mirabel-Deferred-Receipt"
 OFFSET_HEADER = "Mirabel-Offset"
 INTERIM_REPLIES_HEADER = "Mirabel-Interim-Replies"  # a PUT with it gets 102 while it waits
+LOAD_ERROR_LENGTH_MAX = 400
+_LOAD_ERROR_PATTERN = rf"\A[^\x00-\x1f\x7f-\x9f]{{1,{LOAD_ERROR_LENGTH_MAX}}}\Z"
 
 Signature = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 SoftwareVersion = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.+!_-]{1,64}\Z")]
@@ -95,6 +97,19 @@ class EarlierModelCounts(Message, frozen=True, array_like=True):
     wrong: Annotated[tuple[NonNegativeInt, ...], msgspec.Meta(max_length=TASK_COUNT_MAX)]
 
 
+class LoadFailure(Message, frozen=True, array_like=True):
+    """A model that the box has downloaded, and cannot serve."""
+
+    version: NonNegativeInt
+    variant: NonNegativeInt
+    error: Annotated[str, msgspec.Meta(pattern=_LOAD_ERROR_PATTERN)]
+
+    @classmethod
+    def from_error(cls, version: int, variant: int, error: str) -> "LoadFailure":
+        text = " ".join("".join(item if item.isprintable() else " " for item in error).split())
+        return cls(version, variant, text[:LOAD_ERROR_LENGTH_MAX] or "unknown error")
+
+
 class Report(Message, frozen=True, array_like=True):
     box_id: Identifier
     demand: DemandReport
@@ -126,6 +141,7 @@ class Report(Message, frozen=True, array_like=True):
     # The round for which the box expects to upload, or 0. A box of 0.4.0 announces nothing.
     announced_round: NonNegativeInt | None = None
     candidacy: Candidacy | None = None  # if it has something to train on, invited or not
+    load_failure: LoadFailure | None = None
 
 
 class Directive(Message, frozen=True, array_like=True):

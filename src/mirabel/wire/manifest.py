@@ -28,7 +28,7 @@ class VariantRecord(Message, frozen=True, kw_only=True):
     variant: int
     created_version: int
     model_digest: str
-    canary_tag: str | None = None  # KEY=VALUE
+    canary_tag: str | None = None  # KEY=VALUE, or `ROLLOUT_TAG`
     gate_accuracies: dict[str, float] | None = None  # of a canary, in the round that publishes it
 
 

@@ -42,7 +42,8 @@ from typing import Literal
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Message, NonNegativeInt, PrintableText
-from mirabel.wire.boxes import CameraState, ModelPointer
+from mirabel.wire.boxes import CameraState, LoadFailure, ModelPointer
+from mirabel.wire.rollouts import CanaryStatus, Rollout
 
 COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
 LEASE_PATH = "/v1/lease"
@@ -72,6 +73,7 @@ class FleetState(Message, frozen=True):
     frozen: bool
     model: ModelPointer
     shares_small_steps: bool = False
+    rollout: Rollout | None = None  # one that has ended stays until the next change of models
 
 
 class SmallStepsState(Message, frozen=True):
@@ -133,6 +135,7 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     box_ids_without_record: tuple[str, ...] = ()  # the first few
     live_errors: tuple[LiveError, ...] = ()  # of the stable model and each current variant
     gateways: tuple[GatewayStatus, ...] = ()  # those on their own machines that have reported
+    canary: CanaryStatus | None = None
 
 
 # In the order in which boxes are listed.
@@ -176,6 +179,7 @@ class BoxSummary(Message, frozen=True, kw_only=True):
     switch_count: int | None = None
     switch_reason: str | None = None  # of the last
     late_count: int | None = None  # since its boot
+    load_failure: LoadFailure | None = None
     upload_result: str | None = None
     software_version: str | None = None
 

@@ -2,6 +2,8 @@
 
 GET  /v1/architecture                        ModelSpec, with every task and class so far
 POST /v1/admin/publish?canary=KEY=VALUE      a model file -> Publication; `canary` is optional
+POST /v1/admin/publish?stages=1%25,100%25    the same, as a rollout
+POST /v1/admin/rollout/{advance|abort}       FleetState
 POST /v1/admin/promote                       Publication
 POST /v1/admin/gate-data[?new_tasks=true]    an .npz dataset -> GateData
 
@@ -19,7 +21,7 @@ class Publication(Message, frozen=True, kw_only=True):
     version: int
     variant: int  # 0 unless the model is a canary
     digest: str
-    tagged_box_count: int | None = None  # of a canary
+    tagged_box_count: int | None = None  # of a canary with a tag
     # By task, on the gate's data: the published model, and the stable model before it.
     gate_accuracies: dict[str, float]
     previous_gate_accuracies: dict[str, float]

@@ -10,6 +10,7 @@ import numpy as np
 import psutil
 import pytest
 
+from mirabel.box.agent.load_failures import LOAD_TIMEOUT_S, LoadMonitor
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.models import ModelFile, ModelStore
@@ -82,7 +83,18 @@ def test_box_keeps_its_version_if_the_runtime_raises(tmp_path):
         wait_until(lambda: "model_load_failed" in server.read_log())
         reply = server.send_request(encode_inference(create_images(1)))
         assert reply.document["model_version"] == str(FAST_VERSION)
+        monitor = LoadMonitor(server.shared_state)
+        assert monitor.find_failure(0.0).version == FAILING_VERSION
         server.serve_model(FAILING_VERSION + 1)
+        assert monitor.find_failure(0.0) is None
+
+
+def test_load_that_never_ends_is_reported_as_failed(tmp_path):
+    state = SharedState(load_model(VERSIONED_SPEC))
+    monitor = LoadMonitor(state)
+    state.announce_model(2, tmp_path, 1)
+    assert monitor.find_failure(0.0) is monitor.find_failure(LOAD_TIMEOUT_S) is None
+    assert "has not loaded it within 120 s" in monitor.find_failure(LOAD_TIMEOUT_S + 1).error
 
 
 def test_box_keeps_its_version_if_the_next_cannot_meet_the_deadline(tmp_path):
@@ -92,6 +104,7 @@ def test_box_keeps_its_version_if_the_next_cannot_meet_the_deadline(tmp_path):
         get_version = server.shared_state.get_serving_version
         wait_until(lambda: "too slow" in server.read_log() or get_version() == SLOW_VERSION)
         assert get_version() == FAST_VERSION
+        assert "too slow" in LoadMonitor(server.shared_state).find_failure(0.0).error
         reply = server.send_request(encode_inference(create_images(1)))
         assert reply.document["model_version"] == str(FAST_VERSION)
         server.serve_model(FAILING_VERSION + 1)

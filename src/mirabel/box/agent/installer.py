@@ -17,6 +17,7 @@ from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.box.agent.failure_log import FailureLog
+from mirabel.box.agent.load_failures import LoadMonitor
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.shared_state import Announcement
 from mirabel.box.storage.models import (
@@ -33,6 +34,7 @@ from mirabel.learning.exchange.variants import ModelPointer
 from mirabel.learning.model.model import InvalidModelError
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.report_timing import get_report_interval_s
+from mirabel.wire.boxes import LoadFailure
 from mirabel.wire.client import RefusedError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -64,6 +66,8 @@ class ModelInstaller:
         self._downloader = ModelDownloader(context, self._store, self.planner)
         self._unfinished: tuple[Fetch, ModelPointer] | None = None
         self._has_write_failed = False
+        self._invalid_model: LoadFailure | None = None  # until a later fetch succeeds
+        self._loads = LoadMonitor(context.shared_state)
         self._read_failure_count = 0  # of the server and the trainer
         self._is_damage_suspected = False
         self._has_read_current_version = False
@@ -71,6 +75,10 @@ class ModelInstaller:
         proof = self._get_announced_version() or (self._floor and self._floor.read_version())
         self.planner.minimum_version = max(proof or 0, newest_version)
         self._is_minimum_proven = bool(proof)  # the box has served no higher version
+
+    def find_load_failure(self) -> LoadFailure | None:
+        failure = self._loads.find_failure(time.monotonic())
+        return (self._invalid_model if self.planner.plan_fetch() else None) or failure
 
     def review_plan(self) -> None:
         """Call this after a directive. A waiting retry then starts at once."""
@@ -164,6 +172,11 @@ class ModelInstaller:
             except UnavailableError:
                 self._unfinished = (fetch, pointer)
                 raise
+            except InvalidModelError as error:
+                version, variant, _ = fetch.file
+                self._invalid_model = LoadFailure.from_error(version, variant, str(error))
+                raise
+            self._invalid_model = None
             self.planner.review_choice(time.monotonic())
             await self._announce_installed_model()
             self._on_fetched()

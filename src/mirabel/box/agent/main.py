@@ -156,6 +156,7 @@ class Agent:
             refuses_label_ids=state.has_refused_label_ids(),
             announced_round=self._uploader.get_announced_round(),
             candidacy=self._machine.invitation.candidacy,
+            load_failure=self._installer.find_load_failure(),
         )
 
     def _accept_directive(self, directive: Directive) -> bool:

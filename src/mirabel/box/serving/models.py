@@ -90,6 +90,9 @@ class ModelLoader:
             if isinstance(result := future.result(), str):
                 details = {"version": announcement.version, "error": result}
                 logger.warning("model_load_failed", extra=details)
+                self._shared_state.record_load_failure(
+                    announcement.version, announcement.variant, result
+                )
                 self._retry_time_s = time.monotonic() + next(self._backoffs)
             else:
                 loaded, self._announcement = result, announcement

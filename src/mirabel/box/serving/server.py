@@ -290,6 +290,7 @@ class _Server:
     def _finish_calibration(self, loaded: LoadedModel, latency: LatencyModel | str) -> None:
         gc.freeze()  # the backbone's objects, which a collection would take long to visit
         if isinstance(latency, str):
+            self._shared_state.record_load_failure(loaded.version, loaded.variant, latency)
             if self._engine.core is None:
                 raise OperationError(latency)
             logger.error("model_load_failed", extra={"version": loaded.version, "error": latency})

@@ -1,7 +1,7 @@
 """Commands that give a running fleet a model or new data for its gate."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -36,6 +36,13 @@ def publish_model(
             metavar="KEY=VALUE", help="Only for the boxes with this tag, until `promote`."
         ),
     ] = None,
+    stages: Annotated[
+        str | None,
+        typer.Option(
+            metavar="1%,10%,100%",
+            help="For a growing share of the boxes. A clearly worse model is withdrawn.",
+        ),
+    ] = None,
     force: ForceOption = False,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
@@ -46,7 +53,7 @@ def publish_model(
 
     client = create_operator_client(data_dir, config)
     (print_json if json else _print_publication)(
-        publishing.publish_model(client, file, canary, force)
+        publishing.publish_model(client, file, canary, force, stages)
     )
 
 
@@ -62,6 +69,24 @@ def promote_canary(
 
     client = create_operator_client(data_dir, config)
     (print_json if json else _print_publication)(publishing.promote_canary(client, force))
+
+
+@application.command("rollout", rich_help_panel=_PANEL)
+def change_rollout(
+    action: Literal["advance", "abort"],
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Start a rollout's next stage without evidence, or withdraw the rollout or canary."""
+    from mirabel.cli.fleet_views import format_fleet_state
+    from mirabel.cluster import publishing
+
+    state = publishing.change_rollout(create_operator_client(data_dir, config), action)
+    if json:
+        print_json(state)
+    else:
+        print(format_fleet_state(state))
 
 
 @application.command("gate-data", rich_help_panel=_PANEL)
@@ -97,7 +122,12 @@ def replace_gate_data(
 
 
 def _print_publication(publication: Publication) -> None:
-    if publication.tagged_box_count is None:
+    if (rollout := publication.fleet.rollout) and rollout.version == publication.version:
+        print(
+            f"Version {publication.version} has the model as variant {publication.variant}, at "
+            f"{rollout.format_stage()}. Boxes in it: {rollout.box_count}."
+        )
+    elif publication.tagged_box_count is None:
         print(f"Version {publication.version} has the model, for every box.")
     else:
         print(

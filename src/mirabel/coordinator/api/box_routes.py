@@ -88,7 +88,8 @@ class BoxRoutes:
         table = (await self._replica.versions.read_details(version)).table
         await self.refresh_canary_tags(version)
         tags = self._node.registry.get_tags(identity.name)
-        return create_box_pointer(version, table, identity.name, tags)
+        rollout = self._replica.view.get_head().rollout
+        return create_box_pointer(version, table, identity.name, tags, rollout=rollout)
 
     async def _get_file(self, request: web.Request) -> web.StreamResponse:
         identity = await self._node.authenticate(request, "box", "operator")

@@ -16,6 +16,7 @@ from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.learning.exchange.variants import VariantTable
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.security.credentials import Identity
+from mirabel.wire.rollouts import Rollout
 
 VIEW_PATH = "/v1/gateway/view"
 REPORTS_PATH = "/v1/gateway/reports"
@@ -65,6 +66,7 @@ class Offer(Message, frozen=True):
     table: VariantTable
     signature: str  # for a `Witness`
     files: tuple[OfferedFile, ...]
+    rollout: Rollout | None = None
 
 
 class OpenRound(Message, frozen=True, kw_only=True):

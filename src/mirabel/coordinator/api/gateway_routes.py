@@ -219,7 +219,7 @@ class GatewayRoutes:
         ]
         if head is node.replica.view.head:
             signature = node.witnesses.sign_version(version.pointer)
-            offer = Offer(version, table, signature, tuple(files))
+            offer = Offer(version, table, signature, tuple(files), head.rollout)
             self._offer = (self._offer[0] + 1, source, offer)
 
     def _describe_round(self, head: Head) -> OpenRound | None:

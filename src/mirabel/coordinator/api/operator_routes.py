@@ -42,6 +42,7 @@ class OperatorRoutes:
                 self._get_fleet_revision,
             ),
             web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
+            web.get("/v1/admin/rollout/{action:advance|abort}", self._get_fleet_revision),
             web.get("/v1/admin/small-steps/{value:on|off}", self._get_fleet_revision),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
         ]
@@ -87,6 +88,7 @@ class OperatorRoutes:
             box_counts_by_version=box_counts,
             gateways=self._node.gateways.list_statuses(),
             live_errors=tuple(self._node.monitor.compare_variants()),
+            canary=self._node.monitor.canary.status,
             box_count_without_record=len(box_ids),
             box_ids_without_record=tuple(heapq.nsmallest(LISTED_ID_COUNT_MAX, box_ids)),
         )

@@ -18,7 +18,7 @@ from mirabel.coordinator.api.replies import (
 from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.operations import CheckChange
+from mirabel.coordinator.protocol.operations import CheckChange, RolloutPlan
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
@@ -29,6 +29,7 @@ from mirabel.learning.model.quality import Assessment
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import GateData, Publication
+from mirabel.wire.rollouts import parse_stages
 
 
 class PublishingRoutes:
@@ -43,6 +44,7 @@ class PublishingRoutes:
             web.post("/v1/admin/publish", self._post_model),
             web.post("/v1/admin/promote", self._post_promotion),
             web.post("/v1/admin/rollback/{version}", self._post_rollback),
+            web.post("/v1/admin/rollout/{action:advance|abort}", self._post_rollout_step),
             web.post("/v1/admin/gate-data", self._post_gate_data),
         ]
 
@@ -53,7 +55,13 @@ class PublishingRoutes:
     async def _post_model(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         content = await read_command_body(request)
-        tag = _parse_canary_tag(request)
+        tag, plan = _parse_canary_tag(request), None
+        if "stages" in request.query:
+            if tag is not None:
+                raise InputError("canary and stages each choose the boxes; pass only one")
+            plan = RolloutPlan(
+                parse_stages(request.query["stages"]), self._node.monitor.list_boxes()
+            )
         head, _ = await self._replica.head_store.read_existing_head()
         tasks = (await self._replica.versions.read_details(head.current)).tasks
         content = await asyncio.to_thread(self._node.aggregator.add_task_metadata, tasks, content)
@@ -63,6 +71,7 @@ class PublishingRoutes:
             tag,
             parse_precondition(request),
             self._create_check(request, allows_int8=INT8_METADATA.items() <= metadata.items()),
+            plan,
         )
         publication = await self._describe_publication("publish", tag, note)
         return create_command_reply(request, publication, (await self._read_known_spec()).tasks)
@@ -82,6 +91,15 @@ class PublishingRoutes:
             head, _ = await self._replica.head_store.read_existing_head()
             await self._small_steps.check_rollback(head, version, list_active_box_ids(self._node))
         await self._replica.operations.roll_back(version, parse_precondition(request))
+        return create_json_reply(self._node.get_fleet_state())
+
+    async def _post_rollout_step(self, request: web.Request) -> web.Response:
+        await self._node.authorize_change(request)
+        operations, precondition = self._replica.operations, parse_precondition(request)
+        if request.match_info["action"] == "advance":
+            await operations.advance_rollout(self._node.monitor.list_boxes(), precondition)
+        else:
+            await operations.withdraw_canary(precondition)
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_gate_data(self, request: web.Request) -> web.Response:

@@ -16,7 +16,8 @@ from mirabel.wire.manifest import Manifest
 
 Absences = dict[str, tuple[str, ...]]  # box ids by reason
 
-_COMMANDS = ("rollback", "publish", "promote")  # each skips the open round, and is its reason
+# Each skips the open round, and is its reason.
+_COMMANDS = ("rollback", "publish", "promote", "withdrawal")
 
 _UNFINISHED = (
     "its link or the replicas were too slow to finish the upload. Boxes known to have that result "
@@ -175,7 +176,9 @@ def explain_decided_round(box_id: str, manifest: Manifest) -> tuple[bool, str]:
     if manifest.status == "committed" and manifest.reason:
         return False, f"The round took no updates: {manifest.reason}."
     if is_ended_by_command(manifest):
-        return False, f"No update was due: `mirabel {manifest.reason}` ended the round early."
+        is_withdrawal = manifest.reason == "withdrawal"
+        cause = "a canary's withdrawal" if is_withdrawal else f"`mirabel {manifest.reason}`"
+        return False, f"No update was due: {cause} ended the round early."
     if text := _describe_absence(box_id, manifest.absent, manifest.absent_counts):
         return False, f"No update arrived: {text}."
     if counts := _count_unnamed_boxes(manifest):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, VariantTable
 from mirabel.wire.boxes import ModelPointer
+from mirabel.wire.rollouts import ROLLOUT_TAG, Rollout
 
 
 def create_box_pointer(
@@ -16,6 +17,7 @@ def create_box_pointer(
     box_id: str,
     tags: Mapping[str, str],
     reference_checksum: int | None = None,
+    rollout: Rollout | None = None,
 ) -> ModelPointer:
     """The input reference is included only if the box reports the checksum of another."""
     reference = table.input_reference
@@ -25,7 +27,14 @@ def create_box_pointer(
     for stored in version.variants:
         if stored.canary_tag is not None:
             key, _, value = stored.canary_tag.partition("=")
-            if tags.get(key) == value:
+            is_member = tags.get(key) == value
+            if (
+                stored.canary_tag == ROLLOUT_TAG
+                and rollout
+                and rollout.digest == stored.model.digest
+            ):
+                is_member = rollout.includes_box(box_id)
+            if is_member:
                 variants.append(stored.pointer)
                 canary = stored.variant
         elif item := visible.get(stored.variant):

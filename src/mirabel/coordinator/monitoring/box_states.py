@@ -86,6 +86,14 @@ def summarize_cameras(report: Report, task_names: Sequence[str]) -> tuple[Camera
     )
 
 
+def count_cameras(telemetry: FleetTelemetry, is_reporting: Mask) -> dict[str, int]:
+    """Count the reporting boxes' cameras by state."""
+    statuses = telemetry.statuses
+    faulty = statuses["camera_counts"][is_reporting].sum(axis=0).tolist()
+    total = int(statuses["camera_count"][is_reporting].sum())
+    return {"ok": total - sum(faulty)} | dict(zip(FAULTY_CAMERA_STATES, faulty, strict=True))
+
+
 def list_camera_warnings(
     telemetry: FleetTelemetry, is_reporting: Mask, task_names: Sequence[str]
 ) -> list[str]:
@@ -103,6 +111,19 @@ def list_camera_warnings(
         if camera_ids:
             warnings.append(f"cameras are {state}: {format_ids(camera_ids, int(column.sum()))}")
     return warnings
+
+
+def list_load_warnings(telemetry: FleetTelemetry, is_reporting: Mask) -> list[str]:
+    """Name the boxes that cannot load a model, and give the first one's error."""
+    box_ids = telemetry.box_ids[is_reporting & (telemetry.statuses["failed_version"] > 0)].tolist()
+    report = telemetry.get_report(telemetry.indices[min(box_ids)]) if box_ids else None
+    if report is None or (failure := report.load_failure) is None:
+        return []
+    variant = f", variant {failure.variant}" if failure.variant else ""
+    return [
+        f"boxes cannot load a model: {format_ids(box_ids)}. "
+        f"{report.box_id}, version {failure.version}{variant}: {failure.error}"
+    ]
 
 
 def summarize_boxes(
@@ -149,6 +170,7 @@ def summarize_boxes(
             switch_count=report.drift.switch_count,
             switch_reason=report.drift.switch_reason,
             late_count=None if state == "hung" else report.late_count,  # a hung server counts none
+            load_failure=report.load_failure,
             upload_result=report.upload_result,
             software_version=report.software_version,
         )

@@ -7,10 +7,11 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from mirabel.common.metrics import create_family
-from mirabel.coordinator.monitoring.box_states import count_states
+from mirabel.coordinator.monitoring.box_states import count_cameras, count_states
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.wire.operator import GatewayState
+from mirabel.wire.rollouts import RolloutState
 
 VERSION_LAG_LABELS = ("0", "1", "2", "3+", "not_serving")
 
@@ -47,6 +48,7 @@ class FleetCollector(Collector):
         if self._monitor.is_live:
             yield from self._collect_boxes()
             yield from self._collect_live_errors()
+            yield from self._collect_rollout()
 
     def _collect_replica(self) -> Iterator[Metric]:
         monitor, status = self._monitor, self._monitor.get_status()
@@ -126,7 +128,8 @@ class FleetCollector(Collector):
 
     def _collect_boxes(self) -> Iterator[Metric]:
         monitor = self._monitor
-        reporting_count = int(monitor.find_reporting().sum())
+        is_reporting = monitor.find_reporting()
+        reporting_count = int(is_reporting.sum())
         state_counts = count_states(monitor.classify_boxes())
         yield create_family(
             "fleet_boxes",
@@ -147,6 +150,17 @@ class FleetCollector(Collector):
             "state",
             state_counts.items(),
         )
+        yield create_family(
+            "fleet_cameras",
+            "The reporting boxes' cameras.",
+            "state",
+            count_cameras(monitor.telemetry, is_reporting).items(),
+        )
+        yield _create_gauge(
+            "fleet_failed_loads",
+            "Reporting boxes that cannot load a model.",
+            (is_reporting & (monitor.telemetry.statuses["failed_version"] > 0)).sum(),
+        )
         yield _create_gauge(
             "fleet_unrecovered_boxes",
             "Boxes whose drift alarm has lasted for over two round periods.",
@@ -157,6 +171,26 @@ class FleetCollector(Collector):
             "Reporting boxes, by the number of versions that they are behind.",
             "lag",
             count_boxes_by_lag(monitor.count_boxes_by_version(), monitor.get_version()).items(),
+        )
+
+    def _collect_rollout(self) -> Iterator[Metric]:
+        rollout, canary = self._monitor.get_rollout(), self._monitor.canary.status
+        state = "waiting" if canary and canary.waiting_reason else rollout and rollout.state
+        yield create_family(
+            "rollout_state",
+            "1 for the state of the last rollout.",
+            "state",
+            ((name, name == state) for name in ("waiting", *get_args(RolloutState))),
+        )
+        yield _create_gauge(
+            "rollout_fraction",
+            "The share of the fleet in the running rollout's stage.",
+            rollout.stages[rollout.stage_index] / 100 if rollout and rollout.is_running else 0,
+        )
+        yield _create_gauge(
+            "canary_worse",
+            "1 if the canary's error, refusals or failed loads are clearly worse.",
+            canary is not None and canary.verdict == "worse",
         )
 
     def _collect_live_errors(self) -> Iterator[Metric]:

@@ -21,6 +21,7 @@ from mirabel.coordinator.monitoring.box_states import (
     classify_boxes,
     find_learning_failures,
     list_camera_warnings,
+    list_load_warnings,
 )
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.coordinator.monitoring.report_batches import (
@@ -36,12 +37,16 @@ from mirabel.coordinator.monitoring.telemetry import (
     Usage,
     count_values,
 )
+from mirabel.coordinator.rollouts.comparison import find_informative
+from mirabel.coordinator.rollouts.membership import FleetBoxes
+from mirabel.coordinator.rollouts.watch import CanaryWatch
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.learning.policy.policies import get_policy
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import GatewayStatus, LiveError, ReplicaStatus
+from mirabel.wire.rollouts import Rollout
 
 SAMPLE_INTERVAL_S = 2.0
 SAMPLE_COUNT_MAX = 600
@@ -98,6 +103,7 @@ class FleetMonitor:
         settings = RowSettings(len(self.task_names), controller, fleet.deadline_ms / 1000)
         self.telemetry = FleetTelemetry(settings, fleet.round_period_s, clock())
         self.live_errors = LiveErrors()
+        self.canary = CanaryWatch(self.telemetry, fleet.round_period_s)
         self.last_ready_s: float | None = None
         self.stopped_s: float | None = None  # when the previous process saved its reports
         self.replicas: dict[str, ReplicaStatus | None] = {}
@@ -203,6 +209,8 @@ class FleetMonitor:
             if own_status.task_weights and tuple(own_status.task_weights) != self.task_names:
                 self.task_names = tuple(own_status.task_weights)
                 self.set_task_count(len(self.task_names))
+            if own_status.fleet:
+                self.canary.observe_fleet(own_status.fleet, self.task_names, now_s)
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
             telemetry = self.telemetry
             telemetry.expire_boxes(now_s)
@@ -262,7 +270,21 @@ class FleetMonitor:
             "server.unique_request_ids if no id ever repeats"
         ] = self.telemetry.box_ids[self.telemetry.statuses["refuses_label_ids"]].tolist()
         warnings = [f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids]
-        warnings += list_camera_warnings(self.telemetry, self.find_reporting(), self.task_names)
+        is_reporting = self.find_reporting()
+        warnings += list_camera_warnings(self.telemetry, is_reporting, self.task_names)
+        warnings += list_load_warnings(self.telemetry, is_reporting)
+        rollout, canary = self.get_rollout(), self.canary.status
+        if rollout and rollout.state == "withdrawn":
+            warnings.append(
+                f"the rollout of version {rollout.version} was withdrawn. "
+                "`mirabel rollout abort` ends this warning"
+            )
+        elif canary and canary.verdict == "worse":
+            names = ", ".join(item.name for item in canary.comparisons if item.verdict == "worse")
+            warnings.append(
+                f"the canary is clearly worse than the stable model in {names}. "
+                "`mirabel rollout abort` withdraws it"
+            )
         reasons = [item.reason for item in self.rounds][-_SMALL_ROUND_COUNT:]
         if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:
             warnings.append(
@@ -271,6 +293,17 @@ class FleetMonitor:
                 "shares_small_steps with `mirabel small-steps on`"
             )
         return tuple(warnings)
+
+    def get_rollout(self) -> Rollout | None:
+        status = self.get_status()
+        return status.fleet.rollout if status and status.fleet else None
+
+    def list_boxes(self) -> FleetBoxes:
+        telemetry = self.telemetry
+        is_known = ~telemetry.records["is_revoked"]
+        is_reporting = is_known & self.find_reporting()
+        masks = is_known, is_reporting, is_reporting & find_informative(telemetry.model_counts)
+        return FleetBoxes(*(telemetry.box_ids[mask].tolist() for mask in masks))
 
     def list_canaries(self) -> list[int]:
         status = self.get_status()

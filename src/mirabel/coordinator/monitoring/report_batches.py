@@ -56,6 +56,9 @@ STATUS = np.dtype(
         ("refuses_label_ids", "?"),
         ("has_version_floor", "?"),
         ("camera_counts", "u1", len(FAULTY_CAMERA_STATES)),
+        ("camera_count", "u1"),  # in any state
+        ("failed_version", "i8"),  # this and the next are those of its `load_failure`, or 0
+        ("failed_variant", "i8"),
     ]
 )
 ROW = np.dtype(
@@ -273,4 +276,6 @@ def _describe_status(report: Report) -> tuple[Any, ...]:
         report.refuses_label_ids,
         report.has_version_floor,
         tuple(map(states.count, FAULTY_CAMERA_STATES)) if states else _NO_CAMERAS,
+        len(report.drift.cameras),
+        *((failure.version, failure.variant) if (failure := report.load_failure) else (0, 0)),
     )

@@ -28,6 +28,7 @@ from mirabel.coordinator.monitoring.report_batches import (
     is_older,
     measure_report,
 )
+from mirabel.coordinator.rollouts.evidence import Counts, Trial, add_evidence, create_counts
 from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, HELD_FIELD_COUNT
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Report
@@ -84,10 +85,12 @@ class FleetTelemetry:
         self.settings = settings
         self._started_s = started_s
         self.indices: dict[str, int] = {}  # of every box that has reported or is in the registry
-        self._records = np.zeros(0, _RECORD)  # this and the next four have spare capacity
+        self._records = np.zeros(0, _RECORD)  # this and the next five have spare capacity
         self._box_ids, self._contents = np.zeros(0, object), np.zeros(0, object)
         self._rates = np.zeros((0, settings.usage_width))  # between a box's last two reports
         self._held_demand = np.zeros((0, HELD_FIELD_COUNT * settings.task_count))
+        self._model_counts = create_counts(0, settings.task_count)
+        self.trial: Trial | None = None  # that `model_counts` describes
         self._totals = np.zeros(settings.usage_width)
         self._demand = np.zeros((DEMAND_FIELD_COUNT, settings.task_count))
         # By box id and boot id. Boot ids have no order, and a report can arrive after a reboot.
@@ -121,6 +124,10 @@ class FleetTelemetry:
         return self._rates[: len(self.indices)]
 
     @property
+    def model_counts(self) -> Counts:
+        return self._model_counts[: len(self.indices)]
+
+    @property
     def has_reported(self) -> Mask:
         mask: Mask = self.records["checksum"] != NO_BASELINE
         return mask
@@ -132,6 +139,7 @@ class FleetTelemetry:
         rates, self._rates = self._rates, np.zeros((len(self._rates), settings.usage_width))
         width = min(rates.shape[1], settings.usage_width)
         self._rates[:, :width] = rates[:, :width]
+        self._model_counts = create_counts(len(rates), task_count)
         self._held_demand = np.zeros((len(rates), HELD_FIELD_COUNT * task_count))
         self._demand = np.zeros((DEMAND_FIELD_COUNT, task_count))
 
@@ -219,6 +227,7 @@ class FleetTelemetry:
         self._rates[indices[is_new]] = usage[is_new] / rows["elapsed_s"][is_new, None]
         self._add_demand(indices[has_demand], batch.counts[has_demand, width:])
         previous = records["status"]
+        add_evidence(self._model_counts, indices, batch, previous, self.trial)
         has_news = ~records["is_active"] | (statuses["has_alarm"] != previous["has_alarm"])
         alarms = statuses["has_alarm"][has_news].tolist()
         self._alarms += zip(batch.box_ids[has_news].tolist(), alarms, strict=True)
@@ -362,6 +371,7 @@ class FleetTelemetry:
         self._records, self._box_ids, self._contents, self._rates, self._held_demand = map(
             rebuild_column, columns
         )
+        self._model_counts = rebuild_column(self._model_counts)
         empty = self._records[len(indices) :]
         empty["received_s"] = empty["peer_received_s"] = empty["last_late_s"] = -math.inf
         empty["status"]["group"], self._contents[len(indices) :] = NO_GROUP, b""

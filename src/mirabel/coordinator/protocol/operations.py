@@ -19,7 +19,13 @@ from mirabel.coordinator.protocol.commits import (
     store_model,
 )
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.publishing import add_canary, merge_tasks, restore_table
+from mirabel.coordinator.protocol.publishing import (
+    add_canary,
+    end_rollout,
+    merge_tasks,
+    remove_canary,
+    restore_table,
+)
 from mirabel.coordinator.protocol.records import (
     NEWEST_FORMAT,
     Architecture,
@@ -30,12 +36,14 @@ from mirabel.coordinator.protocol.records import (
 )
 from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.protocol.versions import VersionReader
+from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
 from mirabel.coordinator.rounds.commands import NO_PRECONDITION, CommandRefusedError, Precondition
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
 from mirabel.wire.manifest import Manifest
+from mirabel.wire.rollouts import ROLLOUT_TAG, Rollout
 
 SWAP_CONFLICTS_MAX = 5
 
@@ -45,6 +53,11 @@ class UnknownVersionError(Exception):
 
 
 CheckChange = Callable[[Assessment], None]  # may raise `CommandRefusedError`
+
+
+class RolloutPlan(NamedTuple):
+    stages: tuple[float, ...]
+    boxes: FleetBoxes
 
 
 class _Candidate(NamedTuple):
@@ -60,6 +73,8 @@ class _NewVersion(NamedTuple):
     details: VersionDetails
     candidate: _Candidate | None = None  # a rollback has none
     canary_tag: str | None = None  # set if `candidate` becomes a canary
+    rollout: Rollout | None = None  # by default, the command aborts any that runs
+    keeps_models: bool = False  # those of every box outside the canary
 
 
 def _allow_change(_: Assessment) -> None:
@@ -165,6 +180,7 @@ class Operations:
             details = await self.versions.read_details(old)
             current = await self.versions.read_details(head.current)
             table = restore_table(details.table, current.table, head.current.version + 1)
+            table = remove_canary(table, ROLLOUT_TAG)  # its rollout has ended, or ends now
             references = (table.gate_reference, current.table.gate_reference)
             if catalog.gate_data and len({item.data_digest for item in references if item}) > 1:
                 table = replace(table, gate_reference=None)  # it describes replaced data
@@ -182,13 +198,14 @@ class Operations:
         canary_tag: str | None = None,
         precondition: Precondition = NO_PRECONDITION,
         check_change: CheckChange = _allow_change,
+        plan: RolloutPlan | None = None,
     ) -> str | None:
         """Commit a model as the only one of a new version, or as a canary beside the others.
 
         Return a sentence on what boxes train, unless an earlier attempt has committed the model.
         """
         candidates: dict[object, _Candidate] = {}
-        note = None
+        note, canary_tag = None, ROLLOUT_TAG if plan else canary_tag
 
         async def plan_version(head: Head, blobs: NewBlobs) -> _NewVersion:
             nonlocal note
@@ -202,12 +219,18 @@ class Operations:
                 return _replace_models("publish", model, candidate)
             current = await self.versions.read_details(head.current)
             variant, table = add_canary(current.table, canary_tag, head.current.version + 1)
+            rollout = None
+            if plan:
+                version, digest = head.current.version + 1, model.model.digest
+                rollout = await asyncio.to_thread(create_rollout, version, digest, *plan)
             return _NewVersion(
                 f"publish of variant {variant} for {canary_tag}",
                 head.current.models | {variant: model},
                 replace(current, table=table),
                 candidate,
                 canary_tag,
+                rollout,
+                keeps_models=True,
             )
 
         await self._commit_version(precondition, check_change, plan_version)
@@ -232,9 +255,63 @@ class Operations:
                 base = await self._read_base_for(head, files.content)
                 candidates[key] = await self._measure_candidate(base, files)
             reason = f"promote of variant {canary.variant}"
-            return _replace_models(reason, _remove_delta(canary), candidates[key])
+            new = _replace_models(reason, _remove_delta(canary), candidates[key])
+            return new._replace(rollout=end_rollout(head.rollout, "completed", "every box has it"))
 
         await self._commit_version(precondition, check_change, plan_version)
+
+    async def advance_rollout(self, boxes: FleetBoxes, precondition: Precondition) -> None:
+        """Start the next stage within the open round. A stage of 100% is a promotion."""
+        head, _ = await self.committer.store.read_existing_head()
+        if not precondition.check_revision(head.command_count, head.last_command_id):
+            return None
+        precondition, rollout = precondition._replace(revision=head.command_count), head.rollout
+        if rollout is None or not rollout.is_running:
+            raise CommandRefusedError("no rollout is running; start one with `publish --stages`")
+        if rollout.is_at_last_stage:
+            raise CommandRefusedError(
+                f"the rollout is at {rollout.format_stage()}; `promote` gives every box the model"
+            )
+        if rollout.stages[rollout.stage_index + 1] == 100:
+            return await self.promote_canary(precondition)
+        advanced = await asyncio.to_thread(start_stage, rollout, rollout.stage_index + 1, boxes)
+
+        async def swap_stage(head: Head, revision: int) -> bool:
+            return await self._swap_within_round(replace(head, rollout=advanced), revision)
+
+        return await self._run_command(precondition, swap_stage)
+
+    async def withdraw_canary(self, precondition: Precondition, defect: str | None = None) -> None:
+        """Commit the current models without the canary. The operator gives no `defect`.
+
+        If a rollout has withdrawn itself, the operator's command ends the warning about that.
+        """
+        head, _ = await self.committer.store.read_existing_head()
+        if not precondition.check_revision(head.command_count, head.last_command_id):
+            return None
+        precondition = precondition._replace(revision=head.command_count)
+        tag = next((item.canary_tag for item in head.current.variants if item.canary_tag), None)
+        if tag is None:
+            if head.rollout is None or head.rollout.state != "withdrawn":
+                raise CommandRefusedError(f"version {head.current.version} has no canary")
+            aborted = replace(head.rollout, state="aborted")
+
+            async def swap_state(head: Head, revision: int) -> bool:
+                return await self._swap_within_round(replace(head, rollout=aborted), revision)
+
+            return await self._run_command(precondition, swap_state)
+
+        async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
+            details = await self.versions.read_details(head.current)
+            return _NewVersion(
+                f"withdrawal of the canary: {defect or 'aborted by the operator'}",
+                head.current.models,
+                replace(details, table=remove_canary(details.table, tag)),
+                rollout=end_rollout(head.rollout, "withdrawn", defect) if defect else None,
+                keeps_models=True,
+            )
+
+        return await self._commit_version(precondition, _allow_change, plan_version)
 
     async def _identify_gate(self, head: Head) -> object:
         """A command measures again only if this changes: rounds may be shorter than that takes."""
@@ -274,7 +351,7 @@ class Operations:
                 check_change(candidate.assessment)
                 catalog = replace(catalog, known_tasks=candidate.known_tasks)
             version = create_version(head, blobs, new.models, new.details)
-            if new.canary_tag is None:  # a canary replaces no other box's model
+            if not new.keeps_models:
                 version = replace(version, command_version=version.version)
             catalog = catalog.add_version(version)
             await command_blobs.replicate_blobs(blobs)
@@ -293,6 +370,10 @@ class Operations:
             )
             if candidate:
                 committed = _record_assessment(committed, candidate.assessment, new.canary_tag)
+            reason = f"the operator's {skipped.reason} ended it"
+            head = replace(
+                head, rollout=new.rollout or end_rollout(head.rollout, "aborted", reason)
+            )
             manifests, period_s = [skipped, committed], committer.round_period_s
             return await committer.commit_rounds(
                 head, revision, catalog, manifests, NewBlobs(head.round + 1), period_s

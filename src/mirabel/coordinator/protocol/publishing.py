@@ -9,6 +9,7 @@ from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.lifecycle import advance_variants
+from mirabel.wire.rollouts import Rollout, RolloutState
 
 
 def restore_table(old: VariantTable, current: VariantTable, version: int) -> VariantTable:
@@ -54,6 +55,17 @@ def add_canary(table: VariantTable, tag: str, version: int) -> tuple[int, Varian
         variant=number, created_version=version, trained_version=version, canary_tag=tag
     )
     return number, replace(table, variants=tuple(variants[key] for key in sorted(variants)))
+
+
+def remove_canary(table: VariantTable, tag: str) -> VariantTable:
+    """Return `table` without the canary that has `tag`, if it has one."""
+    variants = (item for item in table.variants if item.canary_tag != tag)
+    return replace(table, variants=advance_variants(variants, ()))
+
+
+def end_rollout(rollout: Rollout | None, state: RolloutState, reason: str) -> Rollout | None:
+    """Return the record after a change of models. One that had already ended is dropped."""
+    return replace(rollout, state=state, reason=reason) if rollout and rollout.is_running else None
 
 
 def merge_tasks(known: Tasks, published: Tasks) -> Tasks:

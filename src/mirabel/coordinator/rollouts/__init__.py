@@ -1,0 +1,1 @@
+"""Staged rollouts: their members, the evidence about a canary, and the decisions."""

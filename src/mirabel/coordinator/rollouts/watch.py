@@ -1,0 +1,61 @@
+"""A replica's running assessment of the current canary."""
+
+import math
+
+from msgspec.structs import replace
+
+from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Mask
+from mirabel.coordinator.rollouts.comparison import assess_canary
+from mirabel.coordinator.rollouts.evidence import Trial, start_period
+from mirabel.wire.operator import FleetState
+from mirabel.wire.rollouts import CanaryStatus, Rollout
+
+ASSESSMENTS_PER_ROUND = 24
+ASSESSMENT_INTERVAL_MIN_S, ASSESSMENT_INTERVAL_MAX_S = 0.25, 5.0
+SERVING_SHARE_MIN = 0.5  # of a stage's members, for it to pass
+
+
+def find_trial(fleet: FleetState) -> Trial | None:
+    canary = next((item for item in fleet.model.variants if item.canary), None)
+    stage_index = fleet.rollout.stage_index if fleet.rollout and fleet.rollout.is_running else 0
+    return Trial(canary.variant, canary.created_version, stage_index) if canary else None
+
+
+class CanaryWatch:
+    def __init__(self, telemetry: FleetTelemetry, round_period_s: float) -> None:
+        self._telemetry = telemetry
+        self._round_period_s = round_period_s
+        interval_s = max(round_period_s / ASSESSMENTS_PER_ROUND, ASSESSMENT_INTERVAL_MIN_S)
+        self._interval_s = min(interval_s, ASSESSMENT_INTERVAL_MAX_S)
+        self._period_start_s = self._assessed_s = -math.inf
+        self.status: CanaryStatus | None = None  # of `telemetry.trial`
+        self.is_due = False  # whether its stage has passed, and has lasted for a round period
+
+    def observe_fleet(self, fleet: FleetState, task_names: tuple[str, ...], now_s: float) -> None:
+        telemetry, trial = self._telemetry, find_trial(fleet)
+        is_period_over = now_s - self._period_start_s >= self._round_period_s
+        if trial != telemetry.trial or (trial is None and is_period_over):
+            start_period(telemetry.model_counts)
+            telemetry.trial, self._period_start_s, is_period_over = trial, now_s, False
+            self.status, self.is_due, self._assessed_s = None, False, -math.inf
+        if trial is None or now_s - self._assessed_s < self._interval_s:
+            return
+        statuses = telemetry.statuses
+        is_serving: Mask = telemetry.find_reporting(now_s) & (statuses["variant"] == trial.variant)
+        is_serving &= statuses["version"] >= trial.created_version
+        status = assess_canary(telemetry.model_counts, task_names, int(is_serving.sum()))
+        if fleet.rollout and fleet.rollout.is_running and status.verdict != "worse":
+            reason = _find_waiting_reason(fleet.rollout, status, fleet.frozen)
+            status = replace(status, waiting_reason=reason)
+        self.status, self._assessed_s = status, now_s
+        self.is_due = is_period_over and status.verdict == "passed" and not status.waiting_reason
+
+
+def _find_waiting_reason(rollout: Rollout, status: CanaryStatus, is_frozen: bool) -> str | None:
+    if status.box_count < SERVING_SHARE_MIN * rollout.box_count:
+        return f"{status.box_count} of its {rollout.box_count} boxes report and serve the model"
+    if status.verdict == "undecided":
+        return status.reason
+    if rollout.is_at_last_stage:
+        return "its last stage has passed"
+    return "rounds are frozen" if is_frozen else None

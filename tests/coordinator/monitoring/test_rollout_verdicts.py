@@ -1,0 +1,104 @@
+"""A rollout's members and verdicts, with no replica."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.rounds.rollouts import DISTURBANCES, Case, count_outcomes
+from mirabel.common.errors import InputError
+from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
+from mirabel.wire.boxes import CameraStatus, DriftStatus, ModelPointer, VariantPointer
+from mirabel.wire.operator import FleetState
+from mirabel.wire.rollouts import Rollout, parse_stages
+from tests.support.histories import create_digest
+
+BOX_IDS = [f"box-{index}" for index in range(300)]
+
+
+@pytest.mark.parametrize(
+    "text", ["", "1,10", "0%,100%", "100%", "10%,5%", "5%,5%", "1%,101%", "nan%", "1%,,100%"]
+)
+def test_invalid_stages_are_refused(text):
+    with pytest.raises(InputError, match="increasing percentages"):
+        parse_stages(text)
+
+
+def test_stages_grow_and_the_first_has_boxes_with_labels():
+    boxes = FleetBoxes(BOX_IDS, BOX_IDS, BOX_IDS[:30])
+    rollout = create_rollout(7, "", parse_stages("0.1%, 10 %,99.9%"), boxes)
+    first, second, third = (
+        set(filter(start_stage(rollout, index, boxes).includes_box, BOX_IDS)) for index in range(3)
+    )
+    assert (len(first), len(second), len(third)) == (1, 30, 299)
+    assert first < second & set(boxes.informative_ids) and second < third
+
+
+def test_stage_that_begins_with_one_reporting_box_does_not_grow_when_the_others_return():
+    rollout = create_rollout(7, "", (1, 10), FleetBoxes(BOX_IDS, ["box-5"], []))
+    assert (sum(map(rollout.includes_box, BOX_IDS)), rollout.box_count) == (4, 1)
+    assert start_stage(rollout, 1, FleetBoxes(BOX_IDS, BOX_IDS, [])).includes_box("box-5")
+
+
+def count_all_outcomes(canary, rule="product"):
+    cases = (Case(canary, 300, "dense", item) for item in DISTURBANCES)
+    return sum((count_outcomes(case, range(4), rule) for case in cases), Counter())
+
+
+def test_simulated_fleet_keeps_an_equal_model_that_a_pooled_test_withdraws():
+    assert count_all_outcomes("equal") == {"completed": 16}
+    assert count_all_outcomes("equal", "pooled").keys() & {"early", "withdrawn"}
+    assert count_all_outcomes("error+49") == count_all_outcomes("no_load") == {"early": 16}
+
+
+def run_stage(fleet, report_count, member_changes, frozen=False, stages=(1, 100)):
+    """`member_changes` gives the changes to a report of box-0, which serves the canary."""
+    model = ModelPointer(
+        5, create_digest(5), None, (VariantPointer(1, 5, create_digest(6), None, True),)
+    )
+    rollout = Rollout(version=5, digest=create_digest(6), stages=stages, box_count=1)
+    for uptime_s in range(10, 10 * report_count + 1, 10):
+        fleet.now_s += 10
+        counts = {"model_labelled": (4 * uptime_s, 0), "model_wrong": (uptime_s, 0)}
+        for box_id in BOX_IDS[1:4]:
+            fleet.send_report(box_id, uptime_s, fields=counts)
+        changes = member_changes(uptime_s)
+        fields = counts | {"serving_variant": 1} | changes.pop("fields", {})
+        fleet.send_report("box-0", uptime_s, fields=fields, **changes)
+        fleet.send_status(fleet=replace(FleetState(5, 75.0, frozen, model), rollout=rollout))
+    return fleet.monitor.canary
+
+
+DRIFT = DriftStatus(cameras=(CameraStatus("front", "drifted", 1),))
+
+
+@pytest.mark.parametrize(
+    ("member_changes", "expected"),
+    [
+        (lambda t: {}, "passed"),
+        (lambda t: {"refused": (12 * t, 0)}, "worse"),
+        (lambda t: {"fields": {"late_count": 10 * t}}, "worse"),
+        (lambda t: {"offered": (200 * t, 0), "refused": (120 * t, 0)}, "undecided"),
+        (lambda t: {"fields": {"model_wrong": (3 * t, 0)}}, "worse"),
+        (lambda t: {"fields": {"model_wrong": (3 * t, 0), "drift": DRIFT}}, "undecided"),
+        (lambda t: {"fields": {"model_labelled": (), "model_wrong": ()}}, "undecided"),
+    ],
+    ids=["equal", "refusals", "late", "surge", "errors", "drift", "no_labels"],
+)
+def test_verdict_follows_from_the_reports(fleet, member_changes, expected):
+    canary = run_stage(fleet, 14, member_changes)
+    assert (canary.status.verdict, canary.is_due) == (expected, expected == "passed")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"report_count": 11}, None),
+        ({"frozen": True}, "rounds are frozen"),
+        ({"stages": (1,)}, "its last stage has passed"),
+    ],
+)
+def test_stage_that_has_passed_may_have_to_wait(fleet, options, expected):
+    canary = run_stage(fleet, member_changes=lambda _: {}, **{"report_count": 14} | options)
+    assert (canary.status.verdict, canary.is_due) == ("passed", False)
+    assert canary.status.waiting_reason == expected
