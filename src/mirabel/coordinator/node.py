@@ -107,6 +107,14 @@ class Node:
     def _find_unavailable_reason(self) -> str | None:
         if reason := self.membership.waiting_reason or self.replica.waiting_reason:
             return reason
+        return self._find_missing_majority()
+
+    def _find_fault(self) -> str | None:
+        """Without a majority, the store fails on a healthy replica too."""
+        failure = self.replica.head_store.read_failures.get_lasting_failure()
+        return self.get_disk_fault() or (None if self._find_missing_majority() else failure)
+
+    def _find_missing_majority(self) -> str | None:
         silent = [
             peer_id
             for peer_id, state in self.peers.states.items()
@@ -249,8 +257,7 @@ class Node:
             stored_models=tuple(key.digest for key in keys if key.kind == "model"),
             software_version=__version__,
             blocked_reason=self._blocked_reason,
-            fault=self.get_disk_fault()
-            or self.replica.head_store.read_failures.get_lasting_failure(),
+            fault=self._find_fault(),
             warnings=self._warnings,
             has_second_record=self.config.progress_dir is not None,
         )

@@ -5,7 +5,8 @@ GET  /v1/credential                  204 if the credential is the valid operator
 GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the last. It starts
                                      at `since=UNIX_TIME`, or with `newest=N`, N before the end
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
-GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `variant`, `search`, `limit`
+GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `variant`, `camera` (a state),
+                                     `search` and `limit`
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
 GET  /v1/absences/{round}            box ids by the result that they reported after the decision
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed

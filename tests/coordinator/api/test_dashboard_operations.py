@@ -1,16 +1,22 @@
 """The dashboard of a real replica with TLS and 1,000 boxes, in a browser."""
 
 import asyncio
+import json
 from importlib import resources
 
+import pytest
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
 from mirabel.coordinator import node
+from mirabel.coordinator.monitoring.routes import CACHE_DURATION_S
+from mirabel.coordinator.protocol import failures
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
-from tests.support.browser import open_browser
-from tests.support.coordinators import run_embedded_replica
+from tests.coordinator.api.test_publishing import run_command
+from tests.coordinator.api.test_rollouts import EmulatedBoxes, start_rollout
+from tests.support.browser import list_console_errors, open_browser
+from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 
 
 def operate_fleet(url, credential):
@@ -187,3 +193,47 @@ async def test_rollback_waits_while_the_replica_renews_its_lease(replica):
             return [browser.execute_async_script(script, *case) for case in cases]
 
     assert await asyncio.to_thread(measure_timeouts) == [600, 30, 80, 30]
+
+
+@pytest.mark.cluster
+@pytest.mark.untimed
+async def test_replica_whose_two_peers_are_down_is_waiting_and_not_faulty(tmp_path, monkeypatch):
+    async def read_replicas():
+        reply = await survivor.send_request("GET", "/dashboard/data.json")
+        return [item["health"] for item in json.loads(reply[1])["replicas"]]
+
+    monkeypatch.setattr(failures, "FAILURE_DURATION_MIN_S", 0.0)
+    async with run_embedded_replicas(tmp_path, 3) as (survivor, *peers):
+        await asyncio.gather(*(peer.stop() for peer in peers))
+        assert (await survivor.send_request("GET", "/v1/admin/freeze"))[0] == 503
+        await asyncio.sleep(2 * CACHE_DURATION_S)
+        assert await read_replicas() == ["waiting", "unreachable", "unreachable"]
+
+
+async def test_operator_follows_advances_and_aborts_a_rollout(replica):
+    def operate_rollout():
+        with open_browser(accepts_any_certificate=True) as browser:
+            wait = WebDriverWait(browser, 30, 0.05)
+
+            def wait_for_text(expected):
+                wait.until(lambda _: expected in browser.find_element("id", "rollout-card").text)
+
+            browser.get(replica.urls[0])
+            credential = replica.issue_credential("operator", "operator")
+            browser.find_element("id", "credential").send_keys(credential, "\n")
+            wait_for_text("Waiting: no labels have arrived")
+            wait_for_text("refusals 0% of")
+            for button_id, expected in (("advance", "stage 2 of 3"), ("abort", "was aborted")):
+                browser.find_element("id", button_id).click()
+                wait.until(alert_is_present()).accept()
+                wait_for_text(expected)
+            assert list_console_errors(browser) == []
+
+    boxes = EmulatedBoxes(replica)
+    boxes.has_labels = False
+    await boxes.wait_for_status(lambda status: status["box_counts_by_version"] == {"1": 20})
+    await start_rollout(replica)
+    operation = asyncio.create_task(asyncio.to_thread(operate_rollout))
+    await boxes.wait_for_status(lambda _: operation.done())
+    await operation
+    assert (await run_command(replica, "status"))["fleet"]["model"]["variants"] == []

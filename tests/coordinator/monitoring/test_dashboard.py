@@ -10,8 +10,9 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
+from mirabel.wire.boxes import CameraStatus, DriftStatus, ModelPointer
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate, VariantRecord
-from mirabel.wire.operator import BoxPage, BoxSummary
+from mirabel.wire.operator import BoxPage, BoxSummary, FleetState, GatewayStatus
 from tests.support.browser import list_console_errors, open_browser
 from tests.support.histories import create_digest, create_manifest
 
@@ -199,7 +200,7 @@ async def test_row_and_rollback_dialog_name_the_canary(fleet, application, brows
         wait_for_text(browser, "rounds", "version 3")
         text = browser.find_element("id", "rounds").text
         assert "with canary 2" in text
-        assert "canary 2: 1%" in text
+        assert "canary 2: crowding 1%" in " ".join(text.split())
         browser.find_element("id", "credential").send_keys(CREDENTIAL, "\n")
         browser.find_element("id", "version").send_keys("3\n")
         dialog = WebDriverWait(browser, 30, 0.05).until(alert_is_present())
@@ -231,3 +232,66 @@ async def test_dashboard_of_a_replica_that_knows_nothing_renders(client, browser
         assert list_console_errors(browser) == []
 
     await asyncio.to_thread(inspect_page)
+
+
+async def read_element(client, browser, element_id):
+    await read_page(client, browser)
+    return " ".join(browser.find_element("id", element_id).text.split())
+
+
+async def test_live_error_omits_the_version_that_was_rolled_back(fleet, client, browser):
+    for version, wrong_count in ((5, 90), (6, 10)):
+        model = ModelPointer(version, create_digest(version), command_version=6 * (version == 6))
+        fleet.send_status(fleet=FleetState(5, 75.0, False, model))
+        counts = {"model_labelled": (100, 0), "model_wrong": (wrong_count, 0)}
+        fleet.send_report("box-0", version, version, fields=counts)
+    assert "crowding 10% of 100" in await read_element(client, browser, "models")
+
+
+def test_chart_of_refusals_has_a_burst_that_ended_between_two_samples(fleet):
+    for uptime_s, refused_count in ((10, 0), (20, 0), (21, 20), (22, 20), (32, 20)):
+        fleet.now_s = uptime_s
+        fleet.send_report("box-0", uptime_s, refused=(refused_count, 0))
+        fleet.send_status()
+    assert max(filter(None, build_snapshot(fleet.monitor)["series"]["refusal_rate"][0])) == 0.5
+
+
+async def test_notice_shows_the_warnings_and_names_boxes_only_to_the_operator(
+    fleet, application, browser
+):
+    async def get_status(_):
+        return web.Response(body=msgspec.json.encode(fleet.monitor.get_status()))
+
+    def inspect_page(url):
+        browser.get(url)
+        wait_for_text(browser, "notice", "cameras are frozen")
+        assert "box-7" not in browser.page_source
+        browser.find_element("id", "credential").send_keys(CREDENTIAL, "\n")
+        wait_for_text(browser, "notice", f"cameras are frozen: box-7/{MARKUP}")
+
+    fleet.send_status(warnings=(f"cameras are frozen: box-7/{MARKUP}",))
+    application.router.add_get("/v1/status", get_status)
+    async with TestServer(application) as server:
+        await asyncio.to_thread(inspect_page, str(server.make_url("/")))
+
+
+async def test_gate_accuracies_name_their_tasks(fleet, client, browser):
+    fleet.send_status()
+    accuracies = {"crowding": 0.81, "hazards": 0.62}
+    fleet.monitor.observe_manifest(create_manifest(2, gate_accuracies=accuracies))
+    assert "crowding 81% hazards 62%" in await read_element(client, browser, "rounds")
+
+
+async def test_page_shows_cameras_and_gateways(fleet, client, browser):
+    states = {"front": "ok", "rear": "frozen", "door": "ok"}
+    cameras = tuple(CameraStatus(name, state, 0) for name, state in states.items())
+    fleet.send_report("box-0", 10, fields={"drift": DriftStatus(cameras=cameras)})
+    fleet.send_status()
+    fleet.monitor.list_gateways = lambda: (
+        GatewayStatus(id="north", url="https://north", state="ready", box_count=1200),
+        GatewayStatus(id="south", url="https://south", state="silent", last_contact_age_s=300),
+    )
+    assert await read_element(client, browser, "cameras") == "frozen 1 ok 2"
+    text = await read_element(client, browser, "gateways")
+    assert "north ready 1,200" in text
+    assert "south silent \u2013 5 min ago" in text

@@ -1,3 +1,4 @@
+import json
 import re
 
 import numpy as np
@@ -70,3 +71,13 @@ def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
         "Memory per node, MB box 30",
     ):
         assert expected in text
+
+
+def test_accuracy_is_not_pooled_across_the_start_or_end_of_an_event(tmp_path):
+    history, times_s = HistoryBuilder(tmp_path), np.arange(600) / 10
+    history.add_injection("drift", 20, 40, task="crowding")
+    history.add_requests(times_s, correct=(times_s < 20) | (times_s >= 40))
+    history.write_history()
+    write_results(tmp_path)
+    data = re.search(r'id="data"[^>]*>(.*?)</script>', (tmp_path / "report.html").read_text(), re.S)
+    assert json.loads(data[1])["groups"][0]["accuracy"][0] == [1] * 20 + [0] * 20 + [1] * 20

@@ -26,7 +26,7 @@ from mirabel.coordinator.fleet.explanation import (
     find_corrections,
 )
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_boxes
+from mirabel.coordinator.monitoring.box_states import BOX_STATES, count_box_cameras, summarize_boxes
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, list_reports
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Head
@@ -37,6 +37,7 @@ from mirabel.security.credentials import (
     issue_credential,
     verify_authorization,
 )
+from mirabel.wire.boxes import CameraState
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import (
     BoxExplanation,
@@ -99,6 +100,9 @@ class InventoryRoutes:
         mask = np.isin(box_states, [BOX_STATES.index(state) for state in states or BOX_STATES])
         if variants:
             mask &= telemetry.has_reported & np.isin(telemetry.statuses["variant"], list(variants))
+        if camera_state := query.get("camera"):
+            state = parse_parameter("camera", camera_state, CameraState)
+            mask &= count_box_cameras(telemetry)[state] > 0
         matches = list(zip(box_states[mask].tolist(), telemetry.box_ids[mask], strict=True))
         if text or tags:
             matches = [

@@ -86,12 +86,17 @@ def summarize_cameras(report: Report, task_names: Sequence[str]) -> tuple[Camera
     )
 
 
+def count_box_cameras(telemetry: FleetTelemetry) -> dict[str, Indices]:
+    """Count each box's cameras by state."""
+    faulty = telemetry.statuses["camera_counts"].T.astype(np.intp)
+    healthy = telemetry.statuses["camera_count"] - faulty.sum(axis=0)
+    return {"ok": healthy} | dict(zip(FAULTY_CAMERA_STATES, faulty, strict=True))
+
+
 def count_cameras(telemetry: FleetTelemetry, is_reporting: Mask) -> dict[str, int]:
     """Count the reporting boxes' cameras by state."""
-    statuses = telemetry.statuses
-    faulty = statuses["camera_counts"][is_reporting].sum(axis=0).tolist()
-    total = int(statuses["camera_count"][is_reporting].sum())
-    return {"ok": total - sum(faulty)} | dict(zip(FAULTY_CAMERA_STATES, faulty, strict=True))
+    counts = count_box_cameras(telemetry)
+    return {state: int(column @ is_reporting) for state, column in counts.items()}
 
 
 def list_camera_warnings(

@@ -215,6 +215,7 @@ class FleetMonitor:
             telemetry = self.telemetry
             telemetry.expire_boxes(now_s)
             self.samples.append(self.sample_fleet(now_s))
+            telemetry.mark_sampled()
             is_reporting = telemetry.find_reporting(now_s)
             failures = find_learning_failures(telemetry, is_reporting, self._rejections)
             self._learning_failures = failures

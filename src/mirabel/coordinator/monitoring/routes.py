@@ -72,7 +72,7 @@ def create_monitoring_routes(
         create_asset_route("/dashboard/style.css", "text/css", "style.css"),
         *(
             create_asset_route(f"/dashboard/{name}", "text/javascript", name)
-            for name in ("charts.js", "tables.js", "operator.js", "dashboard.js")
+            for name in ("charts.js", "tables.js", "operator.js", "rollout.js", "dashboard.js")
         ),
         create_route(
             "/dashboard/data.json",

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from mirabel.coordinator.monitoring.assets import encode_series
-from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S, count_states
+from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S, count_cameras, count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.report_batches import NO_RESULT, Vector
@@ -20,7 +20,8 @@ UPLOAD_RESULT_COUNT_MAX = 6
 
 def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
     now_s, status = monitor.clock(), monitor.get_status()
-    results = monitor.telemetry.statuses["result"][monitor.find_reporting()]
+    is_reporting = monitor.find_reporting()
+    results = monitor.telemetry.statuses["result"][is_reporting]
     current = monitor.sample_fleet(now_s)
     counts_by_version = monitor.count_boxes_by_version()
     version = monitor.get_version() or max(counts_by_version, default=0)
@@ -37,7 +38,12 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "figures_age_s": None if last_ready_s is None else now_s - monitor.get_figures_time_s(),
         "blocked_reason": status
         and remove_witness_id(status.blocked_reason or status.waiting_reason),
-        "warning_count": len(status.warnings) if status else 0,
+        "warnings": [text.partition(": ")[0] for text in status.warnings]
+        if status
+        else [],  # no ids
+        "gateways": monitor.list_gateways(),
+        "cameras": count_cameras(monitor.telemetry, is_reporting),
+        "canary": monitor.canary.status,
         "replicas": [_describe_replica(*item) for item in sorted(monitor.replicas.items())],
         "reporting_count": len(results),
         "box_states": count_states(monitor.classify_boxes()),

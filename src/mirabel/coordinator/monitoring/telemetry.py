@@ -53,6 +53,7 @@ _RECORD = np.dtype(
         ("peer_received_s", "f8"),  # of the newest report that a peer is known to have
         ("last_late_s", "f8"),  # when a report last raised `late_count`
         ("polled_usage", "f8", BOX_COUNTER_COUNT),  # since the last report with new demand counters
+        ("unsampled_s", "f8"),  # the uptime that its rates cover, until a sample has had them
         ("is_restored", "?"),  # from a file or a peer, so its rates are unknown
         ("is_silent_on_peer", "?"),  # so this replica's outage does not explain its silence
         ("is_registered", "?"),
@@ -87,7 +88,7 @@ class FleetTelemetry:
         self.indices: dict[str, int] = {}  # of every box that has reported or is in the registry
         self._records = np.zeros(0, _RECORD)  # this and the next five have spare capacity
         self._box_ids, self._contents = np.zeros(0, object), np.zeros(0, object)
-        self._rates = np.zeros((0, settings.usage_width))  # between a box's last two reports
+        self._rates = np.zeros((0, settings.usage_width))  # up to a box's last report
         self._held_demand = np.zeros((0, HELD_FIELD_COUNT * settings.task_count))
         self._model_counts = create_counts(0, settings.task_count)
         self.trial: Trial | None = None  # that `model_counts` describes
@@ -224,7 +225,11 @@ class FleetTelemetry:
         is_new = rows["elapsed_s"] >= REPEAT_DURATION_MAX_S
         records["polled_usage"] = usage[:, :BOX_COUNTER_COUNT] * ~is_new[:, None]
         records["is_restored"] &= ~is_new
-        self._rates[indices[is_new]] = usage[is_new] / rows["elapsed_s"][is_new, None]
+        # A burst and its end can both be reported between two samples.
+        usage += self._rates[indices] * records["unsampled_s"][:, None]
+        elapsed_s = rows["elapsed_s"] + records["unsampled_s"]
+        self._rates[indices[is_new]] = usage[is_new] / elapsed_s[is_new, None]
+        records["unsampled_s"][is_new] = np.where(np.isfinite(elapsed_s), elapsed_s, 0)[is_new]
         self._add_demand(indices[has_demand], batch.counts[has_demand, width:])
         previous = records["status"]
         add_evidence(self._model_counts, indices, batch, previous, self.trial)
@@ -322,6 +327,10 @@ class FleetTelemetry:
             return None
         rates = self.rates.sum(axis=0, where=is_measured[:, None])
         return int(is_measured.sum()), split_usage(rates)
+
+    def mark_sampled(self) -> None:
+        """Each box's next report replaces its rates, which it would otherwise extend."""
+        self.records["unsampled_s"] = 0
 
     def get_totals(self) -> Usage:
         """Return what the fleet has done since this replica started, as far as it can tell."""

@@ -51,6 +51,7 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
     edges_s = np.append(starts_s, run.duration_s)
     groups, totals = [], np.zeros((len(starts_s), len(Outcome)), np.int64)
     device_times = _resample_device_times(checked, edges_s)
+    segments = _find_segments(checked, edges_s)
     for name, boxes in find_groups(checked).items():
         counts = np.add.reduceat(timeline.sum_outcomes(slice(None), boxes), starts_s)
         totals += counts.sum(axis=1)
@@ -63,7 +64,8 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
                 "name": name,
                 "box_count": int(boxes.sum()),
                 "accuracy": [
-                    _compute_accuracy(task_counts) for task_counts in counts.swapaxes(0, 1)
+                    _compute_accuracy(task_counts, segments)
+                    for task_counts in counts.swapaxes(0, 1)
                 ],
                 "serving": serving,
                 "training": training,
@@ -101,15 +103,28 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
     }
 
 
-def _compute_accuracy(counts: NDArray[np.int64]) -> Any:
-    """Return the accuracy per interval. One with few answers is pooled with its neighbours."""
+def _find_segments(checked: CheckedRun, edges_s: NDArray[Any]) -> NDArray[np.intp]:
+    """Give intervals one number if no event starts or ends between them, or within either."""
+    times_s = sorted(
+        time_s
+        for item in checked.events.get_events(Injection)
+        for time_s in (item.time_s, item.end_s)
+        if time_s is not None
+    )
+    return np.searchsorted(times_s, edges_s[:-1], "right") + np.searchsorted(times_s, edges_s[1:])
+
+
+def _compute_accuracy(counts: NDArray[np.int64], segments: NDArray[np.intp]) -> Any:
+    """Return the accuracy per interval. One with few answers is pooled within its segment."""
     answers = counts[:, [Outcome.CORRECT, Outcome.WRONG]]
     padded = np.pad(answers, ((ACCURACY_WINDOW_RADIUS_MAX,), (0,)))
-    pooled = answers.copy()
+    padded_segments, pooled = np.pad(segments, ACCURACY_WINDOW_RADIUS_MAX), answers.copy()
     for radius in range(1, ACCURACY_WINDOW_RADIUS_MAX + 1):
         sparse = answers.any(axis=1) & (pooled.sum(axis=1) < ACCURACY_ANSWER_COUNT_MIN)
         indices = np.flatnonzero(sparse) + ACCURACY_WINDOW_RADIUS_MAX
-        pooled[sparse] += padded[indices - radius] + padded[indices + radius]
+        for neighbours in (indices - radius, indices + radius):
+            is_same_segment = padded_segments[neighbours] == segments[sparse]
+            pooled[sparse] += padded[neighbours] * is_same_segment[:, None]
     return encode_series(pooled[:, 0], pooled.sum(axis=1))
 
 

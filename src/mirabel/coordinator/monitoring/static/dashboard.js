@@ -12,7 +12,7 @@ const LAG_STYLES = {
   not_serving: ["not serving", "series-3"],
 };
 const TROUBLE_STATES = ["hung", "not_serving", "late", "silent", "behind", "not_learning", "drifting", "refusing"];
-const REPLICA_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", unknown: "muted" };
+const NODE_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", silent: "bad", unknown: "muted", revoked: "muted" };
 
 let snapshot = null;
 let receivedAt = 0;
@@ -27,7 +27,7 @@ const isFleetSilent = ({ is_live, reporting_count, box_states }) => is_live && !
 // Says what is wrong with the fleet or with the figures. Old figures are dimmed.
 function drawHealth() {
   const isAnswering = !failure && Date.now() - receivedAt < STALE_AFTER_MS;
-  let notice = "";
+  let [notice, warnings] = ["", []];
   if (isRefusal(failure)) {
     showHealth("Not signed in", "muted");
     notice = credential ? `The credential was refused: ${failure.message}.` : "Sign in with the operator's or the viewer's credential.";
@@ -37,7 +37,7 @@ function drawHealth() {
     if (isWaiting) notice = `${failure.message}. `;
     notice += `Open another replica's page.${snapshot ? ` The figures below are ${formatAge((Date.now() - receivedAt) / 1000)} old.` : ""}`;
   } else {
-    const { replicas, state, blocked_reason, is_live, figures_age_s, warning_count } = snapshot;
+    const { replicas, state, blocked_reason, is_live, figures_age_s } = snapshot;
     const [readyCount, unreachableCount] = ["ready", "unreachable"].map((name) => replicas.filter(({ health }) => health === name).length);
     const isMajority = (count) => 2 * count > replicas.length;
     const mayBeIsolated = !is_live && !isMajority(readyCount) && isMajority(readyCount + unreachableCount);
@@ -50,9 +50,11 @@ function drawHealth() {
     if (blocked_reason) notice = `This replica cannot commit a round: ${blocked_reason}. Running boxes keep serving.`;
     if (!is_live) notice += figures_age_s === null ? " It has no current figures about them." : ` Its figures about them are ${formatAge(figures_age_s)} old.`;
     if (isFleetSilent(snapshot)) notice += " No box reports: each is stopped, or cannot reach the replicas.";
-    if (warning_count) notice += ` \`mirabel status\` has ${warning_count} ${warning_count === 1 ? "warning" : "warnings"}.`;
+    warnings = operatorWarnings ?? snapshot.warnings;
   }
-  Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
+  showMessage("notice-text", notice);
+  fillTable("warnings", [isOperator() ? "Warnings" : "Warnings (the operator sees their details)"], warnings.map((text) => [text]));
+  Object.assign(getElement("notice"), { hidden: !notice && !warnings.length, className: `card notice ${notice ? "bad" : "warning"}` });
   getElement("figures").classList.toggle("stale", !isAnswering || !snapshot.is_live);
   if (snapshot) drawReplicas(snapshot.replicas, isAnswering);
 }
@@ -60,9 +62,21 @@ function drawHealth() {
 function drawReplicas(replicas, isAnswering) {
   const rows = replicas.map(({ id, health, leader, software_version, reason }) => {
     if (!isAnswering) [health, leader, reason] = [id === snapshot.replica_id && !failure?.status ? "unreachable" : "unknown", false, null];
-    return [id, createBadge(health, REPLICA_COLORS[health]), reason ?? (leader ? "leader" : ""), software_version ?? ""];
+    return [id, createBadge(health, NODE_COLORS[health]), reason ?? (leader ? "leader" : ""), software_version ?? ""];
   });
   fillTable("replicas", ["Replica", "Health", "", "Software"], rows);
+}
+
+function drawGateways({ gateways }) {
+  const rows = gateways.map(({ id, state, box_count, last_contact_age_s, software_version }) => [
+    id,
+    createBadge(state, NODE_COLORS[state]),
+    formatOptional(state === "silent" ? null : box_count, formatCount),
+    formatOptional(last_contact_age_s, (age) => `${formatAge(age)} ago`),
+    software_version ?? "",
+  ]);
+  fillTable("gateways", ["Gateway", "State", "Boxes", "Last contact", "Software"], rows);
+  getElement("no-gateways").hidden = rows.length > 0;
 }
 
 function drawTiles({ state, is_live, current, recently_late, reporting_count, box_states, version_lag }) {
@@ -117,7 +131,7 @@ function drawCharts({ task_names, series, rounds }) {
   axis.restoreCursor();
 }
 
-function drawFleet({ version_lag, box_states, upload_results }) {
+function drawFleet({ version_lag, box_states, upload_results, cameras }) {
   const states = Object.entries(BOX_STATE_COLORS).map(([name, color]) => ({ name: formatCode(name), color: getColor(color), value: box_states[name] }));
   drawDistribution("states", states);
   const lags = Object.entries(LAG_STYLES).map(([key, [name, color]]) => ({ name, color: getColor(color), value: version_lag[key] }));
@@ -128,6 +142,7 @@ function drawFleet({ version_lag, box_states, upload_results }) {
     value,
   }));
   drawDistribution("uploads", uploads);
+  drawDistribution("cameras", Object.entries(CAMERA_STATE_COLORS).map(([name, color]) => ({ name, color: getColor(color), value: cameras[name] })));
 }
 
 const formatError = (wrong, labelled) => (labelled >= LABEL_COUNT_MIN ? `${formatPercent(wrong / labelled)} of ${formatCompact(labelled)}` : "–");
@@ -156,15 +171,14 @@ function drawRounds({ rounds, task_names, live_errors, state }) {
     const weights = task_names.map((name, index) => ({ name, value: round.task_weights[name] ?? 0, color: getTaskColor(index) }));
     const errors = committed ? live_errors.filter(({ version }) => version === round.version) : [];
     const sumErrors = (field) => sumValues(errors.flatMap((error) => Object.values(error[field])));
-    const gate = Object.entries(round.gate_accuracies ?? {});
-    const gateTitle = gate.map(([task, accuracy]) => `${task} ${formatPercent(accuracy)}`).join(", ");
-    const formatGate = (accuracies) => Object.values(accuracies ?? {}).map((accuracy) => formatPercent(accuracy)).join(" · ") || "–";
-    const canaryGates = canaries.filter(([, accuracies]) => accuracies).map(([variant, accuracies]) => `canary ${variant}: ${formatGate(accuracies)}`);
+    const listGate = (accuracies) => Object.entries(accuracies ?? {}).map(([task, accuracy]) => `${task} ${formatPercent(accuracy)}`);
+    const canaryGates = canaries.filter(([, accuracies]) => accuracies).map(([variant, accuracies]) => [`canary ${variant}:`, ...listGate(accuracies)]);
+    const gates = [listGate(round.gate_accuracies), ...canaryGates].filter((items) => items.length);
     return [
       createButton(`${round.round}`, "look-up", round.round),
       formatOptional(round.decided_at, (text) => new Date(text).toLocaleTimeString()),
       result,
-      createElement("span", { title: gateTitle }, [formatGate(round.gate_accuracies), ...canaryGates].join("; ")),
+      gates.length ? createElement("div", {}, ...gates.map((items) => createElement("div", {}, createItems(items)))) : "–",
       formatError(sumErrors("wrong"), sumErrors("labelled")),
       ...[round.update_count, round.rejected_count, round.absent_count].map(formatCount),
       `${round.commit_delay_s.toFixed(2)} s`,
@@ -172,7 +186,7 @@ function drawRounds({ rounds, task_names, live_errors, state }) {
       committed && round.version !== state?.model.version ? createButton("Roll back to this", "roll-back", round.version) : "",
     ];
   });
-  const headings = ["Round", "Decided", "Result", "Gate accuracy by task", "Live error", "Counted", "Rejected", "Absent", "Commit delay", "Task weights", ""];
+  const headings = ["Round", "Decided", "Result", "Gate accuracy", "Live error", "Counted", "Rejected", "Absent", "Commit delay", "Task weights", ""];
   fillTable("rounds", headings, rows);
   getElement("freeze").textContent = state?.frozen ? "Resume rounds" : "Freeze rounds";
 }
@@ -181,7 +195,7 @@ function drawPage() {
   const { fleet_id, policy, replica_id } = snapshot;
   getElement("subtitle").textContent = `${fleet_id} · policy ${policy} · seen from ${replica_id}`;
   getElement("figures").hidden = false;
-  for (const draw of [drawTiles, drawCharts, drawFleet, drawModels, drawRounds]) draw(snapshot);
+  for (const draw of [drawTiles, drawRollout, drawCharts, drawFleet, drawModels, drawGateways, drawRounds]) draw(snapshot);
 }
 
 async function refreshPage() {
@@ -195,7 +209,7 @@ async function refreshPage() {
   if (!failure) drawPage();
   drawHealth();
   expireCommandMessage(snapshot?.state, requestedAt);
-  await Promise.all([checkCredential(), refreshBoxes()]);
+  await Promise.all([checkCredential(), refreshBoxes(), refreshWarnings().then(drawHealth)]);
 }
 
 async function pollSnapshot() {
@@ -226,7 +240,7 @@ function signIn() {
   credential = text;
   getElement("credential").value = "";
   showMessage("sign-in-message", "Checking the credential…", "muted");
-  for (const id of ["command-message", "lookup-message"]) showMessage(id, "");
+  for (const id of ["command-message", "rollout-command-message", "lookup-message"]) showMessage(id, "");
   fillTable("participants", [], []);
   refreshPage();
 }
@@ -238,8 +252,11 @@ for (const [id, handleSubmit] of Object.entries({ "sign-in": signIn, lookup: loo
   };
 }
 getElement("state").append(...Object.keys(BOX_STATE_COLORS).map((value) => createElement("option", { value }, formatCode(value))));
+getElement("camera").append(...Object.keys(CAMERA_STATE_COLORS).map((value) => createElement("option", { value }, `camera ${value}`)));
 getElement("search").oninput = getElement("variant").oninput = getElement("box-filter").onchange = refreshBoxes;
 getElement("freeze").onclick = () => (snapshot.state?.frozen ? resumeRounds() : freezeRounds());
+getElement("advance").onclick = () => advanceRollout(snapshot.state.rollout);
+getElement("abort").onclick = abortRollout;
 addEventListener("click", ({ target }) => ACTIONS[target.dataset?.action]?.(target.value));
 addEventListener("resize", () => snapshot && drawPage());
 // A hidden page does not poll, and a request can hang: neither may leave old figures looking live.

@@ -3,7 +3,7 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 const COMMAND_TIMEOUT_MS = 30000;
-const ROLLBACK_DURATION_MAX_MS = 600000;
+const LONG_COMMAND_DURATION_MAX_MS = 600000;
 const MESSAGE_DURATION_MS = 30000;
 const FIGURES_AGE_MAX_MS = 1500; // of a replica's cached figures
 const TABLE_ROWS_MAX = 100;
@@ -56,12 +56,31 @@ async function checkCredential() {
   if (checked === credential) showMessage("sign-in-message", ...message);
 }
 
+let operatorWarnings = null; // unlike those of the figures, they name boxes
+
+async function refreshWarnings() {
+  const status = isOperator() ? await fetchJson("v1/status").catch(() => null) : null;
+  operatorWarnings = status?.warnings.length ? status.warnings : null;
+}
+
+function describeCameras(cameras) {
+  const faulty = cameras.filter(({ state }) => state !== "ok");
+  const items = faulty.map(({ id, state }) => createBadge(`${id} ${state}`, CAMERA_STATE_COLORS[state]));
+  if (faulty.length < cameras.length) items.push(`${cameras.length - faulty.length} ok`);
+  return items.length ? createItems(items) : "–";
+}
+
+function describeModel({ version, variant, load_failure }) {
+  const text = version ? `${version}${variant ? `, variant ${variant}` : ""}` : "–";
+  return load_failure ? createItems([text, createBadge(`cannot load ${load_failure[0]}`, "bad")]) : text;
+}
+
 let boxRequestCount = 0;
 
 async function refreshBoxes() {
   const requestNumber = ++boxRequestCount;
   const query = new URLSearchParams({ limit: TABLE_ROWS_MAX });
-  for (const name of ["search", "tag", "state", "variant"]) {
+  for (const name of ["search", "tag", "state", "camera", "variant"]) {
     const value = getElement(name).value.trim();
     if (value) query.set(name, value);
   }
@@ -82,7 +101,8 @@ async function refreshBoxes() {
     createButton(box.id, "explain", box.id),
     createBadge(formatCode(box.state), BOX_STATE_COLORS[box.state]),
     formatOptional(box.last_contact_age_s, (age) => `${formatAge(age)} ago`),
-    box.version ? `${box.version}${box.variant ? `, variant ${box.variant}` : ""}` : "–",
+    describeModel(box),
+    describeCameras(box.cameras),
     formatOptional(box.offered_per_s, formatCount),
     formatOptional(box.refusal_rate),
     formatOptional(box.late_count, formatCount),
@@ -92,7 +112,7 @@ async function refreshBoxes() {
     formatOptional(box.upload_result, formatCode),
     Object.entries(box.tags).map(([key, value]) => `${key}=${value}`).join(" "),
   ]);
-  const headings = ["Box", "State", "Last contact", "Version", "Requests a second", "Refused", "Late since boot", "Error", "Drift alarm", "Last switch", "Last upload", "Tags"];
+  const headings = ["Box", "State", "Last contact", "Version", "Cameras", "Requests a second", "Refused", "Late since boot", "Error", "Drift alarm", "Last switch", "Last upload", "Tags"];
   fillTable("boxes", headings, rows);
 }
 
@@ -134,14 +154,14 @@ function drawParticipants({ round, updates, rejected, absent }, corrections) {
   showMessage("lookup-message", `Round ${round}: ${counts.join(", ")}${suffix}`);
 }
 
-let lastCommand = null; // when it ended, and the fleet's state after it if it succeeded
+let lastCommand = null; // when it ended, its message's element, and the fleet's state after it if it succeeded
 
 // Removes the last command's message once it is old, or figures requested after it contradict it.
 function expireCommandMessage(state, requestedAt) {
   if (!lastCommand || requestedAt < lastCommand.endedAt + FIGURES_AGE_MAX_MS) return;
-  const { endedAt, result } = lastCommand;
+  const { endedAt, messageId, result } = lastCommand;
   const isOutdated = result && (result.frozen !== state?.frozen || result.model.version !== state?.model.version);
-  if (isOutdated || requestedAt > endedAt + MESSAGE_DURATION_MS) showMessage("command-message", "");
+  if (isOutdated || requestedAt > endedAt + MESSAGE_DURATION_MS) showMessage(messageId, "");
 }
 
 // `signal` aborts `COMMAND_TIMEOUT_MS` after the last `restart`, or after `durationMaxMs` in total.
@@ -159,26 +179,27 @@ function createCommandTimeout(durationMaxMs) {
 
 // The revision keeps a request that timed out from taking effect after a later command,
 // and the lease makes it expire.
-async function runCommand(path, getQuestion, describeResult, durationMaxMs = COMMAND_TIMEOUT_MS) {
+async function runCommand(path, getQuestion, describeResult, { messageId = "command-message", durationMaxMs = COMMAND_TIMEOUT_MS } = {}) {
   let result = null;
   let renewalTimer;
   try {
     requireOperator();
     if (!confirm(await getQuestion())) return;
+    if (lastCommand) showMessage(lastCommand.messageId, "");
     lastCommand = null;
-    showMessage("command-message", "Working…", "muted");
+    showMessage(messageId, "Working…", "muted");
     const lease = {};
     const revision = await fetchJson(`v1/admin/${path}`, "GET", lease);
     const timeout = createCommandTimeout(durationMaxMs);
     // The command's own reply reports a lease that has expired.
     renewalTimer = setInterval(() => fetchJson("v1/lease", "POST", lease).then(timeout.restart, () => {}), 1000);
     result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST", lease, timeout.signal);
-    showMessage("command-message", describeResult(result), "good");
+    showMessage(messageId, describeResult(result), "good");
   } catch (error) {
-    showMessage("command-message", `Not confirmed: ${error.message}`, "bad");
+    showMessage(messageId, `Not confirmed: ${error.message}`, "bad");
   }
   clearInterval(renewalTimer);
-  lastCommand = { endedAt: Date.now(), result };
+  lastCommand = { endedAt: Date.now(), messageId, result };
 }
 
 const freezeRounds = () =>
@@ -188,7 +209,8 @@ const resumeRounds = () => runCommand("resume", () => "Commit rounds again?", ()
 
 async function describeRollback(version) {
   const { variants = [] } = await fetchJson(`v1/versions/${version}`);
-  const canaries = variants.filter(({ canary }) => canary).map(({ variant }) => ` It includes canary ${variant}, which the boxes with its tag will serve.`);
+  const canaries = variants.filter(({ canary }) => canary).map(({ variant }) => ` It includes canary ${variant}, which the boxes with its tag will serve, unless it is a rollout's.`);
+  if (snapshot.state?.rollout?.state === "running") canaries.push(" This aborts the rollout.");
   return `Serve the weights of version ${version} on every box?${canaries.join("")} Training continues from this version unless rounds are frozen.`;
 }
 
@@ -197,7 +219,7 @@ const rollBack = (version) =>
     `rollback/${version}`,
     () => describeRollback(version),
     (state) => `Version ${state.model.version} has the weights of version ${version}.`,
-    ROLLBACK_DURATION_MAX_MS,
+    { durationMaxMs: LONG_COMMAND_DURATION_MAX_MS },
   );
 
 function rollBackToTypedVersion() {

@@ -15,12 +15,14 @@ const BOX_STATE_COLORS = {
   serving: "good",
   revoked: "muted",
 };
+const CAMERA_STATE_COLORS = { corrupt: "bad", blank: "series-4", frozen: "series-0", absent: "series-3", drifted: "warning", ok: "good" };
 
 const getElement = (id) => document.getElementById(id);
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
 const formatCode = (code) => code.replaceAll("_", " ");
 const formatOptional = (value, format = formatPercent) => (value === null || value === undefined ? "–" : format(value));
 const createBadge = (text, color) => createElement("span", { class: "badge", style: { color: getColor(color) } }, text);
+const createItems = (items) => createElement("span", {}, ...items.flatMap((item) => [createElement("span", { class: "item" }, item), " "]));
 const createButton = (text, action, value) => createElement("button", { "data-action": action, value }, text);
 
 function formatAge(seconds) {
