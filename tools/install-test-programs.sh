@@ -17,9 +17,9 @@ for manager in micromamba mamba conda; do
     fi
 done
 
-is_missing chromedriver || is_missing promtool || exit 0
+is_missing chromedriver || is_missing promtool || is_missing prometheus || is_missing haproxy || exit 0
 if is_missing apt-get; then
-    echo "install-test-programs.sh: put chromium, chromedriver and promtool on PATH" >&2
+    echo "install-test-programs.sh: put chromium, chromedriver, prometheus, promtool and haproxy on PATH" >&2
     exit 1
 fi
 $sudo apt-get update --quiet
@@ -27,12 +27,29 @@ if is_missing chromedriver; then
     $sudo env DEBIAN_FRONTEND=noninteractive \
         apt-get install --yes --quiet --no-install-recommends chromium chromium-driver
 fi
-if is_missing promtool; then
-    # Installing the package would also start Prometheus as a service.
-    directory=$(mktemp -d)
-    trap 'rm -rf "$directory"' EXIT
-    cd "$directory"
-    apt-get download --quiet promtool 2>/dev/null || apt-get download --quiet prometheus
-    dpkg-deb --extract ./*.deb .
-    install -D usr/bin/promtool "$prefix/bin/promtool"
+# Installing these packages would also start them as services, so they are only unpacked.
+prefix=$(realpath -m "$1")
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+cd "$directory"
+if is_missing promtool || is_missing prometheus; then
+    apt-get download --quiet prometheus
+    apt-get download --quiet promtool 2>/dev/null || true # some releases have it in `prometheus`
+    for package in prom*.deb; do dpkg-deb --extract "$package" .; done
+    install -D --target-directory "$prefix/bin" usr/bin/prometheus usr/bin/promtool
+fi
+if is_missing haproxy; then
+    # The package, and the libraries that this machine lacks.
+    packages=$(apt-get install --simulate --no-install-recommends haproxy | awk '/^Inst/ {print $2}')
+    mkdir -p haproxy "$prefix/bin"
+    cd haproxy
+    # shellcheck disable=SC2086
+    apt-get download --quiet haproxy $packages
+    for package in *.deb; do dpkg-deb --extract "$package" "$prefix/haproxy"; done
+    cat >"$prefix/bin/haproxy" <<'SCRIPT'
+#!/bin/sh
+root=$(dirname "$0")/../haproxy
+LD_LIBRARY_PATH=$(echo "$root"/usr/lib/*-linux-*) exec "$root/usr/sbin/haproxy" "$@"
+SCRIPT
+    chmod +x "$prefix/bin/haproxy"
 fi

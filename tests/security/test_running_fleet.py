@@ -120,12 +120,21 @@ async def test_no_route_changes_anything_without_the_right_credential(cluster, o
             role="box",
             name="other-box",
             value="on",
+            command="revoke",
         )
         for credential in (None, forged_credential):
             assert send_request(cluster, 0, method, path, credential)[0] == 401, path
-        if path != "/v1/reports" and "/updates/" not in path:
+        if path == "/v1/join":  # it takes no credential, so a box's counts for nothing
+            assert send_request(cluster, 0, method, path, box_credential)[0] == 401
+        elif path != "/v1/reports" and "/updates/" not in path:
             assert send_request(cluster, 0, method, path, box_credential)[0] == 403, path
-    for path in ("/v1/status", "/v1/manifests", "/v1/backup", "/v1/boxes/other-box"):
+    for path in (
+        "/v1/status",
+        "/v1/manifests",
+        "/v1/backup",
+        "/v1/boxes/other-box",
+        "/v1/join-tokens",
+    ):
         assert send_request(cluster, 0, "GET", path, box_credential)[0] == 403, path
     for status in operator.get_statuses().values():
         assert (status.ready, status.fleet.frozen, status.fleet.model.version) == (True, False, 1)

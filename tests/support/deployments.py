@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import subprocess
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from mirabel.cluster.layout import FleetLayout
@@ -17,6 +18,8 @@ from mirabel.security.tls import create_client_context
 from tests.support.clusters import create_plan
 from tests.support.commands import COMMAND
 from tests.support.waiting import wait_until
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
 
 class Deployment:
@@ -41,6 +44,18 @@ class Deployment:
         for node_id in node_ids:
             kind, path = node_id.partition("-")[0], self.layout.get_config_file(node_id)
             self.start_process(node_id, *COMMAND, kind, path, *options)
+
+    def start_balancer(self, port, node_ids):
+        """Run HAProxy with the shipped configuration, on 127.0.0.2, which is no node's address."""
+        text = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text()
+        text = text[: text.index("    server ")].replace(":8400", f"127.0.0.2:{port}")
+        text = text.replace("/etc/haproxy/mirabel-ca.pem", str(self.layout.ca_file))
+        text = text.replace("maxconn 20000", "maxconn 2000")
+        text += "".join(f"    server {key} {urlsplit(self.urls[key]).netloc}\n" for key in node_ids)
+        (path := self.directory / "haproxy.cfg").write_text(text)
+        self.start_process("balancer", "haproxy", "-db", "-f", path)
+        self.urls["balancer"] = f"https://127.0.0.2:{port}"
+        self.wait_for_route(["balancer"])
 
     def kill_processes(self, *names):
         for process in [self._processes.pop(name) for name in names]:

@@ -4,7 +4,8 @@ import logging
 import os
 import re
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,7 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.coordinator.config import TlsSettings
+from mirabel.security.credentials import read_key_file
 from mirabel.security.label_credentials import generate_label_credential
 
 logger = logging.getLogger(__name__)
@@ -27,6 +29,8 @@ CA_FILE = Path("ca.pem")
 CREDENTIAL_FILE = Path("credential")
 LABEL_CREDENTIAL_FILE = Path("label-credential")
 PRIVATE_MODE = 0o600
+ID_COUNT_MAX = 100_000
+_THREAD_COUNT = 16
 TLS_FILES = TlsSettings(CA_FILE, certificate_file=Path("certificate.pem"), key_file=Path("key.pem"))
 _UNKNOWN_BOX_MESSAGE = (
     "no box with that id was enrolled, has reported or has files in the fleet's directory; "
@@ -74,7 +78,7 @@ def enroll_and_write_files(
     If the box already has a configuration in `directory`, only its credential and `CA_FILE` are
     replaced, and with `record_root` its `version_floor_file`.
     """
-    _check_enrolled_id(box_id)
+    check_enrolled_id(box_id)
     config_file = _locate_config_file(client, box_id)
     if directory is not None:
         config_file = directory / config_file.name
@@ -95,17 +99,56 @@ def enroll_and_write_files(
     return config_file
 
 
-def would_reveal_small_steps(client: OperatorClient, box_id: str) -> bool:
-    """Return whether `enroll` would give `box_id` new access to steps of one or two boxes."""
-    _check_enrolled_id(box_id)
+def collect_box_ids(box_ids: Sequence[str], ids_file: Path | None) -> list[str]:
+    """Return each id once, or raise before any box is enrolled."""
+    lines = read_key_file(ids_file).splitlines() if ids_file else []
+    box_ids = list(dict.fromkeys([*box_ids, *filter(None, map(str.strip, lines))]))
+    if not 0 < len(box_ids) <= ID_COUNT_MAX:
+        raise InputError(f"expected 1 to {ID_COUNT_MAX} ids, as arguments or in --ids-file")
+    for box_id in box_ids:
+        check_enrolled_id(box_id)
+    return box_ids
+
+
+def enroll_concurrently(
+    enroll_box: Callable[[str], Path], box_ids: Sequence[str]
+) -> Iterator[tuple[str, Path]]:
+    """Yield every box that succeeds, in order. After a failure, start no other, and raise."""
+    errors: dict[str, Exception] = {}
+
+    def try_enrollment(box_id: str) -> Path | None:
+        try:
+            return None if errors else enroll_box(box_id)
+        except (InputError, OperationError, OSError) as error:
+            errors[box_id] = error
+            return None
+
+    enrolled_count = 0
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        for box_id, path in zip(box_ids, executor.map(try_enrollment, box_ids), strict=True):
+            if path is not None:
+                enrolled_count += 1
+                yield box_id, path
+    for box_id, error in errors.items():
+        if len(box_ids) == 1:
+            raise error
+        raise OperationError(f"enrolled {enrolled_count} of {len(box_ids)} ids; {box_id}: {error}")
+
+
+def has_small_steps(client: OperatorClient) -> bool:
     state = client.read_small_steps()
-    if not (state.shares_small_steps or state.has_small_steps):
-        return False
-    snapshot = client.read_box_snapshot(box_id)
-    has_initial_credential = (
-        FleetLayout(client.config_file.absolute().parent.parent).get_config_file(box_id).exists()
-    )
-    return snapshot.entry.revoked or not (snapshot.generation or has_initial_credential)
+    return state.shares_small_steps or state.has_small_steps
+
+
+def find_small_step_reader(client: OperatorClient, box_ids: Sequence[str]) -> str | None:
+    """Return a box to which `enroll` would give new access to steps of one or two boxes."""
+    layout = FleetLayout(client.config_file.absolute().parent.parent)
+    for box_id in box_ids if has_small_steps(client) else ():
+        snapshot = client.read_box_snapshot(box_id)
+        has_credential = snapshot.generation or layout.get_config_file(box_id).exists()
+        if snapshot.entry.revoked or not has_credential:
+            return box_id
+    return None
 
 
 def revoke_and_check_id(client: OperatorClient, box_id: str) -> None:
@@ -129,7 +172,7 @@ def tag_known_box(client: OperatorClient, box_id: str, tags: Sequence[str]) -> d
     return client.tag_box(box_id, tags)
 
 
-def _check_enrolled_id(box_id: str) -> None:
+def check_enrolled_id(box_id: str) -> None:
     if _REPLICA_ID_PATTERN.fullmatch(validate_box_id(box_id)):
         raise InputError(
             f"box id {box_id!r} is reserved for a coordinator or a gateway; choose another id"

@@ -2,37 +2,34 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from urllib.parse import urlsplit
 
 from mirabel.cluster.backups import read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, CREDENTIAL_FILE, TLS_FILES, write_node_files
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.plan import GatewayPlan, choose_listening_host, format_url
-from mirabel.cluster.rotation import read_authority
+from mirabel.cluster.rotation import check_gateway_hosts, read_authority, read_public_names
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
 from mirabel.gateway.config import GatewayConfig
 from mirabel.security.certificates import issue_certificate
 from mirabel.security.credentials import Identity, issue_credential, read_secret
-from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import GatewayState, GatewayStatus, ReplicaStatus
 
 
-def add_gateway(layout: FleetLayout, plan: GatewayPlan) -> Path:
+def add_gateway(
+    layout: FleetLayout, plan: GatewayPlan, public_names: Sequence[str] | None = None
+) -> Path:
     """Return the new configuration file. No replica has to run, or to restart.
 
     Each gateway gets an id that no directory of the fleet has, so a revoked one stays revoked.
     """
     coordinator = next(iter(read_coordinator_configs(layout).values()))
-    replica_hosts = [urlsplit(item.url).hostname for item in coordinator.replicas]
-    if coordinator.tls and plan.host in replica_hosts and not is_loopback(plan.host):
-        raise InputError(
-            f"{plan.host} is a coordinator's host, for which a gateway must get no certificate; "
-            "that coordinator runs gateways of its own"
-        )
+    hosts = [plan.host, *(read_public_names(layout) if public_names is None else public_names)]
+    if coordinator.tls:
+        check_gateway_hosts(coordinator, hosts)
     paths = (layout.get_config_file(f"gateway-{index}") for index in itertools.count())
     config_file = next(path for path in paths if not path.parent.exists())
     gateway_id = config_file.parent.name
@@ -42,7 +39,7 @@ def add_gateway(layout: FleetLayout, plan: GatewayPlan) -> Path:
     files = {CREDENTIAL_FILE: f"{credential}\n".encode()}
     if coordinator.tls is not None:
         authority = read_authority(layout)
-        pair = issue_certificate(authority, gateway_id, [plan.host])
+        pair = issue_certificate(authority, gateway_id, hosts)
         files[TLS_FILES.certificate_file], files[TLS_FILES.key_file] = (
             pair.certificate_pem,
             pair.key_pem,

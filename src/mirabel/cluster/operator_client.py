@@ -67,6 +67,8 @@ class OperatorConfig(Settings, frozen=True, kw_only=True):
     credential_file: Path
     ca_file: Path | None = None
     allow_plaintext: bool = False
+    # The hosts of load balancers, which every replica's and gateway's certificate also names.
+    public_names: tuple[str, ...] | None = None
 
 
 class ReplicaUnavailableError(OperationError):

@@ -69,6 +69,8 @@ class FleetPlan:
     coordinators: tuple[CoordinatorPlan, ...]
     boxes: tuple[BoxPlan, ...]
     gateways: tuple[GatewayPlan, ...] = ()  # if there are any, boxes connect only to them
+    # The hosts and ports of load balancers. If there are any, boxes connect to nothing else.
+    public_addresses: tuple[tuple[str, int], ...] = ()
     default_device: DeviceSettings = field(default_factory=DeviceSettings)  # for `enroll`
     tls: bool = False
     start_frozen: bool = False
@@ -78,6 +80,10 @@ class FleetPlan:
     data_root: Path = Path("../../data")
     record_root: Path | None = None  # likewise holds each node's second record
     worker_count: int | None = None  # of each coordinator
+
+    @property
+    def public_names(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(host for host, _ in self.public_addresses))
 
     @property
     def starts_with_small_steps(self) -> bool:

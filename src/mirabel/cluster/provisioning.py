@@ -109,7 +109,7 @@ def _write_fleet(layout: FleetLayout, plan: FleetPlan, bootstrap: bool) -> None:
         list(executor.map(provisioner.write_box, range(len(plan.boxes))))
     provisioner.write_authority()
     for gateway in plan.gateways:
-        add_gateway(layout, gateway)
+        add_gateway(layout, gateway, plan.public_names)
     provisioner.write_operator()
 
 
@@ -131,7 +131,8 @@ class _Provisioner:
         if plan.validation_file is not None:
             files[_VALIDATION_FILE] = plan.validation_file.read_bytes()
         if self._authority is not None:
-            pair = issue_certificate(self._authority, node_id, [coordinator.host, LOOPBACK_HOST])
+            hosts = [coordinator.host, LOOPBACK_HOST, *plan.public_names]
+            pair = issue_certificate(self._authority, node_id, hosts)
             files |= {
                 TLS_FILES.certificate_file: pair.certificate_pem,
                 TLS_FILES.key_file: pair.key_pem,
@@ -148,6 +149,7 @@ class _Provisioner:
             validation_file=_VALIDATION_FILE if plan.validation_file else None,
             start_frozen=plan.start_frozen,
             start_with_small_steps=plan.starts_with_small_steps or None,
+            initial_box_count=len(plan.boxes),
             worker_count=plan.worker_count,
             replicas=self._list_replicas(),
             etcd=etcd if len(plan.coordinators) > 1 else None,
@@ -176,7 +178,10 @@ class _Provisioner:
         template = self._create_box_config("template", default_box)
         write_atomically(config_file.with_name(BOX_TEMPLATE_NAME), encode_toml(template))
         config = OperatorConfig(
-            coordinator_urls=self._urls, credential_file=CREDENTIAL_FILE, ca_file=self._ca_file
+            coordinator_urls=self._urls,
+            credential_file=CREDENTIAL_FILE,
+            ca_file=self._ca_file,
+            public_names=self._plan.public_names or None,
         )
         files = self._create_client_files(Identity("operator", OPERATOR_NAME))
         write_node_files(config_file, config, files)
@@ -196,12 +201,13 @@ class _Provisioner:
         proxy_ports = box.coordinator_proxy_ports or ()
         proxy_urls = tuple(self._format_url(LOOPBACK_HOST, port) for port in proxy_ports)
         gateway_urls = tuple(self._format_url(item.host, item.port) for item in self._plan.gateways)
+        public_urls = tuple(itertools.starmap(self._format_url, self._plan.public_addresses))
         return BoxConfig(
             id=box_id,
             data_dir=self._plan.data_root / box_id,
             version_floor_file=record_root and locate_floor_file(record_root, box_id),
             port=box.port,
-            coordinator_urls=proxy_urls or gateway_urls or self._urls,
+            coordinator_urls=proxy_urls or public_urls or gateway_urls or self._urls,
             credential_file=CREDENTIAL_FILE,
             ca_file=self._ca_file,
             seed=box.seed,

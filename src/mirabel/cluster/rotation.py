@@ -6,7 +6,7 @@ key stays in the operator's directory until then, so each step can be repeated s
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -16,10 +16,12 @@ from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
 from mirabel.cluster.intents import Intent
 from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorConfig
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.gateway.config import GatewayConfig
 from mirabel.security.certificates import KeyPair, create_authority, issue_certificate
 from mirabel.security.credentials import (
@@ -29,6 +31,7 @@ from mirabel.security.credentials import (
     issue_credential,
     read_secret,
 )
+from mirabel.security.tls import is_loopback
 
 Step = Literal["add", "promote", "retire"]
 
@@ -83,19 +86,35 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
 
 
 def renew_certificates(layout: FleetLayout) -> list[Path]:
-    """Issue each coordinator and gateway a new key and certificate for its configured URL."""
-    authority, paths = read_authority(layout), []
+    """Issue each coordinator and gateway a new key and certificate for its URL and public names."""
+    authority, public_names, paths = read_authority(layout), read_public_names(layout), []
     replicas, gateways = read_coordinator_configs(layout).values(), _read_gateway_configs(layout)
+    if gateways:
+        check_gateway_hosts(next(iter(replicas)), public_names)
     nodes = [(item.id, item.tls, item.address.url, [LOOPBACK_HOST]) for item in replicas]
     nodes += [(item.id, item.tls, item.url, []) for item in gateways]
     for node_id, tls, url, other_hosts in nodes:
         if tls is not None:
-            hosts = [urlsplit(url).hostname or LOOPBACK_HOST, *other_hosts]
+            hosts = [urlsplit(url).hostname or LOOPBACK_HOST, *other_hosts, *public_names]
             pair = issue_certificate(authority, node_id, hosts)
             write_atomically(tls.key_file, pair.key_pem, mode=PRIVATE_MODE)
             write_atomically(tls.certificate_file, pair.certificate_pem, mode=PRIVATE_MODE)
             paths += [tls.key_file, tls.certificate_file]
     return paths
+
+
+def read_public_names(layout: FleetLayout) -> tuple[str, ...]:
+    return read_toml(layout.operator_config_file, OperatorConfig).public_names or ()
+
+
+def check_gateway_hosts(coordinator: CoordinatorConfig, hosts: Iterable[str]) -> None:
+    replica_hosts = [urlsplit(item.url).hostname for item in coordinator.replicas]
+    for host in hosts:
+        if host.lower() in replica_hosts and not is_loopback(host):
+            raise InputError(
+                f"{host} is a coordinator's host, for which a gateway must get no certificate; "
+                "that coordinator runs gateways of its own"
+            )
 
 
 def _read_gateway_configs(layout: FleetLayout) -> list[GatewayConfig]:

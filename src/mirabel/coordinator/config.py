@@ -6,7 +6,14 @@ from typing import Annotated, Literal
 import msgspec
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Identifier, Port, PositiveFloat, PositiveInt, Settings
+from mirabel.common.structs import (
+    Identifier,
+    NonNegativeInt,
+    Port,
+    PositiveFloat,
+    PositiveInt,
+    Settings,
+)
 from mirabel.security.tls import check_url, is_loopback
 from mirabel.wire.fleet import FleetSettings
 
@@ -58,6 +65,9 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     manifest_retention_days: PositiveFloat = 90.0
     start_frozen: bool = False  # applies only at bootstrap
     start_with_small_steps: bool | None = None  # likewise; see `mirabel small-steps`
+    # `init` or `up` wrote the credentials of box-0000 and up, which `join` must not take over.
+    # Without the count, as before 0.5.0, it takes no id of that form.
+    initial_box_count: NonNegativeInt | None = None
     # On storage that is never restored together with data_dir. It proves that data_dir is current,
     # so the replica restarts without hearing from its peers. Off by default because it needs a
     # second device and two more fsyncs per group commit; see journal/safe-rejoin.md.

@@ -14,6 +14,7 @@ from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
 from mirabel.coordinator.api.gateway_routes import GatewayRoutes
 from mirabel.coordinator.api.inventory_routes import InventoryRoutes
+from mirabel.coordinator.api.join_routes import JoinRoutes
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
@@ -140,6 +141,7 @@ def _create_application(node: Node) -> tuple[web.Application, GatewayRoutes, Gat
         PeerRoutes(node),
         OperatorRoutes(node),
         InventoryRoutes(node, revocations),
+        JoinRoutes(node, small_steps),
         PrivacyRoutes(node, small_steps),
         PublishingRoutes(node, small_steps),
         MaintenanceRoutes(node, revocations),

@@ -21,6 +21,7 @@ from mirabel.gateway.service import Gateway
 from mirabel.gateway.upstream import ReplicaLink
 from mirabel.security.credentials import Identity
 from mirabel.wire.boxes import UploadStatus
+from mirabel.wire.joins import JOIN_PATH
 
 # Each is a request to the replica, whose heartbeats queue behind at most this many.
 DOWNLOAD_CHECKS_IN_FLIGHT_MAX = 8
@@ -66,6 +67,7 @@ class ProcessRoutes:
             routes.append(web.post("/v1/replica/uploads", relay.relay_copy))
             routes.append(web.route("*", "/{path:.*}", relay.relay_request))
         else:
+            routes.append(web.post(JOIN_PATH, relay.relay_request))
             routes.append(web.get("/v1/health", self._get_health))
             routes += [
                 web.get("/livez", self._get_liveness),

@@ -67,12 +67,27 @@ def issue_certificate(
     return _encode_key_pair(certificate, key)
 
 
+def replace_authorities(bundle_pem: bytes, name: str, new_pem: bytes) -> bytes:
+    """Replace what `create_authority(name)` made, and keep the bundle's other certificates."""
+    prefix, new = _format_authority_name(name, ""), x509.load_pem_x509_certificates(new_pem)
+    others = [
+        item
+        for item in x509.load_pem_x509_certificates(bundle_pem)
+        if item not in new and not item.subject.rfc4514_string().startswith(f"CN={prefix}")
+    ]
+    return b"".join(item.public_bytes(serialization.Encoding.PEM) for item in new + others)
+
+
+def _format_authority_name(name: str, key_id: str) -> str:
+    return f"{name[:44]} CA {key_id}"
+
+
 def _create_authority(
     name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None
 ) -> KeyPair:
     # The key id keeps the old and the new authority distinct during a rotation.
     key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key()).digest.hex()[:16]
-    name = f"{name[:44]} CA {key_id}"
+    name = _format_authority_name(name, key_id)
     builder = _start_certificate(name, key, lifetime_days, is_authority=True)
     return _encode_key_pair(builder.issuer_name(_encode_name(name)).sign(key, hashes.SHA256()), key)
 

@@ -29,13 +29,13 @@ def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLCont
     return context
 
 
-def create_client_context(ca_file: Path | None) -> ssl.SSLContext:
-    """Return a context that trusts only `ca_file`, or the system's authorities if it is `None`."""
+def create_client_context(ca_file: Path | None, ca_pem: str | None = None) -> ssl.SSLContext:
+    """Return a context that trusts only the given authorities, or with none the system's."""
     try:
-        context = ssl.create_default_context(cafile=ca_file)
+        context = ssl.create_default_context(cafile=ca_file, cadata=ca_pem)
     except OSError as error:
         raise create_read_error(
-            error, f"{ca_file}: cannot load CA certificates: {error.strerror}"
+            error, f"{ca_file or 'ca.pem'}: cannot load CA certificates: {error.strerror}"
         ) from None
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.set_ecdh_curve(KEY_EXCHANGE_GROUP)

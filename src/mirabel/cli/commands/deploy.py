@@ -39,7 +39,18 @@ def initialize_fleet(
             help="A gateway on a machine of its own. With any, boxes connect only to these.",
         ),
     ] = None,
-    boxes: Annotated[int, typer.Option(min=0, max=100_000, help="`enroll` adds more.")] = 0,
+    public_addresses: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--public-name",
+            metavar="HOST[:PORT]",
+            help="A TCP load balancer in front of the gateways or replicas. Every certificate "
+            "names it, and boxes connect only to it. Repeatable.",
+        ),
+    ] = None,
+    boxes: Annotated[
+        int, typer.Option(min=0, max=100_000, help="`enroll` and `join` add more.")
+    ] = 0,
     boxes_per_machine: Annotated[
         int, typer.Option(min=1, max=6000, help="Gives this many boxes in a row distinct ports.")
     ] = 1,
@@ -88,6 +99,10 @@ def initialize_fleet(
         check_record_directory(second_record_dir, node_data_dir)
     coordinators = _plan_coordinators(addresses)
     gateways = tuple(_plan_gateway(item, "--gateway") for item in gateway_addresses or ())
+    balancers = tuple(
+        _parse_address(item.removeprefix("https://").rstrip("/"), "--public-name")
+        for item in public_addresses or ()
+    )
     fleet_options = FleetOptions(
         sources=ModelSources(
             dataset=dataset,
@@ -110,6 +125,7 @@ def initialize_fleet(
         plan = dataclasses.replace(
             plan,
             gateways=gateways,
+            public_addresses=balancers,
             tls=True,
             start_frozen=frozen,
             data_root=node_data_dir.absolute(),

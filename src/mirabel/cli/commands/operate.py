@@ -1,6 +1,5 @@
 """Commands that inspect or change a running fleet."""
 
-import sys
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Literal, get_args
@@ -11,7 +10,6 @@ from mirabel.cli.options import (
     FleetDirectoryOption,
     JsonOption,
     OperatorConfigOption,
-    SecondRecordOption,
     create_operator_client,
     print_json,
 )
@@ -208,47 +206,6 @@ def export_model(
         print_json({"version": version, "variant": variant, "digest": digest, "path": str(output)})
     else:
         print(f"Wrote {name} to {output}")
-
-
-@application.command("enroll", rich_help_panel=_PANEL)
-def enroll_box(
-    box_id: BoxIdArgument,
-    output_dir: Annotated[
-        Path | None,
-        typer.Option(help="The box's directory. Default: inside the fleet's directory."),
-    ] = None,
-    tags: Annotated[
-        list[str] | None,
-        typer.Option("--tag", metavar="KEY=VALUE", help="Such as depot=north. Repeatable."),
-    ] = None,
-    second_record_dir: SecondRecordOption = None,
-    accept_small_steps: Annotated[
-        bool,
-        typer.Option(
-            "--accept-small-steps",
-            help="Do not ask, although the box can then read steps of one or two other boxes.",
-        ),
-    ] = False,
-    data_dir: FleetDirectoryOption = None,
-    config: OperatorConfigOption = None,
-    json: JsonOption = False,
-) -> None:
-    """Issue a credential and a configuration file for a box. Earlier credentials stop working."""
-    from mirabel.cluster.enrollment import enroll_and_write_files, would_reveal_small_steps
-
-    client = create_operator_client(data_dir, config)
-    if not accept_small_steps and would_reveal_small_steps(client, box_id):
-        risk = (
-            "this fleet shares, or has shared, steps of one or two boxes, from which "
-            f"{box_id} could reconstruct their images"
-        )
-        if not (sys.stdin.isatty() and typer.confirm(f"Warning: {risk}. Enroll it?", err=True)):
-            raise OperationError(f"not enrolled: {risk}; pass --accept-small-steps to confirm")
-    config_file = enroll_and_write_files(client, box_id, output_dir, second_record_dir, tags or ())
-    if json:
-        print_json({"box_id": box_id, "config_file": str(config_file)})
-    else:
-        print(f"Enrolled {box_id}. Copy {config_file.parent} to the box.")
 
 
 @application.command("tag", rich_help_panel=_PANEL)

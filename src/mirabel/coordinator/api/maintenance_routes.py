@@ -20,6 +20,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
 from mirabel.coordinator.api.revocation_sync import RevocationSync
 from mirabel.coordinator.fleet.access import GENERATIONS_PREFIX
+from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX, decode_token
 from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import encode_last_reports
@@ -95,6 +96,11 @@ class MaintenanceRoutes:
                 key.removeprefix(REGISTRY_PREFIX): msgspec.json.decode(entry.value, type=BoxEntry)
                 for key, entry in entries.items()
                 if key.startswith(REGISTRY_PREFIX)
+            },
+            join_tokens={
+                key: decode_token(entry.value)
+                for key, entry in entries.items()
+                if key.startswith(TOKENS_PREFIX)
             },
             fleet_revision=(node.config.restored_version, revision),
             created_at_s=time.time(),

@@ -28,11 +28,11 @@ class BoxCommands:
         self._restored_version = restored_version
 
     async def read_snapshot(self, box_id: str) -> BoxSnapshot:
-        return self._decode_snapshot(*(await self._read_entries(box_id)).values())
+        return self._decode_snapshot(*(await self.read_entries(box_id)).values())
 
     async def read_revision(self, box_id: str, tags: Tags) -> int:
         """Return the revision for the `Precondition` of a command that sets `tags`."""
-        return _select_revision(tags, *(await self._read_entries(box_id)).values())
+        return _select_revision(tags, *(await self.read_entries(box_id)).values())
 
     async def enroll_box(self, box_id: str, tags: Tags, precondition: Precondition) -> BoxSnapshot:
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
@@ -72,7 +72,7 @@ class BoxCommands:
         self, box_id: str, tags: Tags, plan_change: Callable[[BoxSnapshot, int], BoxSnapshot]
     ) -> BoxSnapshot:
         while True:
-            entries = await self._read_entries(box_id)
+            entries = await self.read_entries(box_id)
             old = self._decode_snapshot(*entries.values())
             new = plan_change(old, _select_revision(tags, *entries.values()))
             values = (b"%d" % new.generation, msgspec.json.encode(new.entry))
@@ -91,7 +91,7 @@ class BoxCommands:
                 await self._registry.refresh_cache()
                 return replace(new, fleet_revision=(self._restored_version, revision))
 
-    async def _read_entries(self, box_id: str) -> dict[str, Entry]:
+    async def read_entries(self, box_id: str) -> dict[str, Entry]:
         """Return the generation and the registry's entry by key, as they were at one moment."""
         generation_key, entry_key = get_generation_key("box", box_id), REGISTRY_PREFIX + box_id
         generation = await self._store.read_key(generation_key)

@@ -23,6 +23,12 @@ REFRESH_PERIOD_S = 1.0
 FleetRevision = tuple[int, int]
 
 
+class JoinRecord(Message, frozen=True):
+    token_id: str
+    key_hash: str  # of the key with which the box repeats its join
+    generation: int  # that the join wrote
+
+
 class BoxEntry(Message, frozen=True):
     tags: dict[str, str] = {}  # noqa: RUF012 (msgspec copies empty defaults)
     revoked: bool = False
@@ -30,6 +36,7 @@ class BoxEntry(Message, frozen=True):
     is_state_unknown: bool = False  # a restore could not tell `enroll` from `revoke`
     last_command_id: int | None = None  # set if the last change was that of `tag`
     restored_version: int = 0  # of the last restore before the generation changed
+    join: JoinRecord | None = None  # if the box enrolled itself
 
     def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> Self:
         """Set `tags`, remove those whose value is `None`, and keep the box's others."""

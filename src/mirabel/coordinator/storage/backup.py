@@ -20,6 +20,7 @@ from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.fleet.access import GENERATIONS_PREFIX
+from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX, StoredToken
 from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry, FleetRevision
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.archive import NewBlobs
@@ -38,7 +39,7 @@ INDEX_NAME = "index.json"
 UNCONFIRMED_BACKUP_PATH = "/v1/replica/backup"
 WRITE_BATCH_KEY_COUNT = 32  # far within the 1.5 MB that etcd accepts in one request
 # Of the keys in the metadata store that a backup holds, besides the head.
-SAVED_KEYS_PREFIX = os.path.commonpath([GENERATIONS_PREFIX, REGISTRY_PREFIX])
+SAVED_KEYS_PREFIX = os.path.commonpath([GENERATIONS_PREFIX, REGISTRY_PREFIX, TOKENS_PREFIX])
 ENTRY_BYTES_MAX = 1 << 30
 
 
@@ -51,6 +52,7 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     generations: dict[str, int]  # by metadata key
     created_at_s: float = 0.0  # Unix time, by the replica's clock
     boxes: dict[str, BoxEntry] = {}  # noqa: RUF012 (msgspec copies empty defaults)
+    join_tokens: dict[str, StoredToken] = {}  # noqa: RUF012 (by metadata key)
     fleet_revision: FleetRevision = (0, 0)  # of `generations` and `boxes`
     last_reports: bytes = b""  # the content of a replica's file of that name
     lost_files: tuple[str, ...] = ()  # no replica had them, so `catalog` omits them
@@ -155,6 +157,7 @@ async def seed_from_backup(
     values |= {
         REGISTRY_PREFIX + key: msgspec.json.encode(item) for key, item in backup.index.boxes.items()
     }
+    values |= {key: msgspec.json.encode(item) for key, item in backup.index.join_tokens.items()}
     await _write_values(store, values)
     if await replica.head_store.swap_head(0, head):
         logger.info("backup_restored", extra={"version": first_version})

@@ -1,0 +1,66 @@
+"""The operator's side of `mirabel.wire.joins`."""
+
+import re
+from collections.abc import Sequence
+from urllib.parse import urlencode
+
+import msgspec
+
+from mirabel.box.config import BoxConfig
+from mirabel.cluster.enrollment import BOX_TEMPLATE_NAME
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.common.errors import InputError
+from mirabel.common.toml_files import read_toml
+from mirabel.security.credentials import read_key_file
+from mirabel.security.join_tokens import JoinToken, hash_key
+from mirabel.wire.joins import LIFETIME_MAX_S, TOKEN_COMMANDS_PATH, TOKENS_PATH, TokenSummary
+from mirabel.wire.operator import parse_tags
+
+_UNIT_DURATIONS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
+
+
+def parse_lifetime_s(text: str) -> int:
+    match = re.fullmatch(r"([0-9]{1,9}) ?([smhd])", text.strip().lower())
+    lifetime_s = int(match[1]) * _UNIT_DURATIONS_S[match[2]] if match else 0
+    if not 0 < lifetime_s <= LIFETIME_MAX_S:
+        raise InputError(f"--expires-in {text!r}: expected 1s to 366d, such as 90m, 12h or 30d")
+    return lifetime_s
+
+
+def create_token(
+    client: OperatorClient,
+    use_count: int,
+    lifetime_s: int,
+    tags: Sequence[str] = (),
+    accepts_small_steps: bool = False,
+) -> tuple[JoinToken, TokenSummary]:
+    """The secret is drawn here, and only its hash is sent."""
+    parse_tags(tags)
+    template_file = client.config_file.absolute().with_name(BOX_TEMPLATE_NAME)
+    ca_file = read_toml(template_file, BoxConfig).ca_file
+    token = JoinToken(read_key_file(ca_file) if ca_file else None, read_key_file(template_file))
+    query = {"hash": hash_key(token.secret), "uses": use_count, "lifetime_s": lifetime_s}
+    query |= {"tag": tags, "accept_small_steps": str(accepts_small_steps).lower()}
+    return token, _send_command(client, token.id, f"create?{urlencode(query, doseq=True)}")
+
+
+def renew_token(
+    client: OperatorClient, token_id: str, use_count: int, lifetime_s: int
+) -> TokenSummary:
+    return _send_command(client, token_id, f"renew?uses={use_count}&lifetime_s={lifetime_s}")
+
+
+def revoke_token(client: OperatorClient, token_id: str) -> TokenSummary:
+    return _send_command(client, token_id, "revoke")
+
+
+def list_tokens(client: OperatorClient) -> list[TokenSummary]:
+    reply = client.send_with_failover("GET", TOKENS_PATH)
+    return msgspec.json.decode(reply, type=list[TokenSummary])
+
+
+def _send_command(client: OperatorClient, token_id: str, command: str) -> TokenSummary:
+    if not re.fullmatch(r"[0-9a-f]{12}", token_id):  # it may be a whole token, so it is not quoted
+        raise InputError("expected a token's id, 12 hexadecimal digits; --list shows them")
+    reply = client.send_with_failover("POST", f"{TOKEN_COMMANDS_PATH}/{token_id}/{command}")
+    return msgspec.json.decode(reply, type=TokenSummary)

@@ -1,0 +1,53 @@
+"""The join tokens in the metadata store, which has only the hash of each secret."""
+
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from mirabel.common.structs import Message
+from mirabel.coordinator.metadata import MetadataStore
+from mirabel.wire.joins import TokenState
+
+TOKENS_PREFIX = "v1/join-tokens/"
+
+
+class StoredToken(Message, frozen=True, kw_only=True):
+    secret_hash: str
+    remaining_uses: int
+    expires_at_s: float  # Unix time
+    tags: dict[str, str]  # for each box that joins
+    accepts_small_steps: bool
+    restored_version: int  # of the last restore before it was created or renewed
+    is_revoked: bool = False
+    renewal_count: int = 0  # the revision for a `Precondition`, which no join changes
+    last_command_id: int | None = None
+
+    def get_state(self, restored_version: int) -> TokenState:
+        if self.is_revoked:
+            return "revoked"
+        if not self.remaining_uses:
+            return "exhausted"
+        if time.time() >= self.expires_at_s:
+            return "expired"
+        return "valid" if self.restored_version == restored_version else "suspended"
+
+
+def decode_token(content: bytes) -> StoredToken:
+    return msgspec.json.decode(content, type=StoredToken)
+
+
+async def read_token(store: MetadataStore, token_id: str) -> tuple[StoredToken | None, int]:
+    """Also return the key's revision."""
+    entry = await store.read_key(TOKENS_PREFIX + token_id)
+    return (decode_token(entry.value), entry.revision) if entry else (None, 0)
+
+
+async def change_token(
+    store: MetadataStore, token_id: str, plan_change: Callable[[StoredToken | None], StoredToken]
+) -> StoredToken:
+    while True:
+        old, revision = await read_token(store, token_id)
+        content = msgspec.json.encode(new := plan_change(old))
+        if new == old or await store.compare_and_swap(TOKENS_PREFIX + token_id, revision, content):
+            return new

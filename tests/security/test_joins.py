@@ -1,0 +1,246 @@
+"""`join-token`, `join` and `enroll`, against a replica in this process."""
+
+import asyncio
+import json
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from mirabel.box.config import BoxConfig
+from mirabel.cluster import joining, rotation
+from mirabel.cluster.backups import write_backup
+from mirabel.common import files
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.toml_files import read_toml
+from mirabel.security.certificates import create_authority
+from mirabel.security.credentials import read_credential
+from mirabel.security.join_tokens import JoinToken, encode_join_token, read_join_token
+from mirabel.security.tls import create_client_context
+from mirabel.wire.client import CoordinatorClient, RefusedError, create_session
+from tests.support.commands import invoke_command
+from tests.support.coordinators import restore_replica, run_embedded_replica
+
+
+class Fleet:
+    def __init__(self, replica, directory):
+        self.replica, self.directory = replica, directory
+        self.token_file = directory / "token"
+
+    async def run_command(self, *arguments):
+        options = ("--data-dir", self.replica.layout.directory, "--json")
+        return json.loads(await asyncio.to_thread(invoke_command, *arguments, *options))
+
+    async def create_token(self, *options):
+        return (await self.run_command("join-token", "-o", self.token_file, *options))["id"]
+
+    async def read_token(self, token_id):
+        tokens = await self.run_command("join-token", "--list")
+        return next(item for item in tokens if item["id"] == token_id)
+
+    async def join_box(self, box_id, directory_name=None, url=None, timeout_s=None):
+        arguments = (self.token_file, box_id, self.directory / (directory_name or box_id))
+        url = url or self.replica.urls[0]
+        return await asyncio.to_thread(joining.join_fleet, url, *arguments, timeout_s=timeout_s)
+
+    async def read_version(self, directory_name):
+        """Use nothing but the box's own files."""
+        config = read_toml(self.directory / directory_name / "config.toml", BoxConfig)
+        async with create_session(create_client_context(config.ca_file)) as session:
+            credential = read_credential(config.credential_file)
+            client = CoordinatorClient(session, config.coordinator_urls, credential)
+            return (await client.read_current_model()).version
+
+    async def restart_replica(self):
+        await self.replica.stop()
+        self.replica.ssl_context = create_client_context(self.replica.layout.ca_file)
+        await self.replica.session.close()
+        self.replica.session = create_session(self.replica.ssl_context)
+        await self.replica.start()
+
+
+@pytest.fixture
+async def fleet(tmp_path):
+    (tmp_path / "fleet").mkdir()
+    async with run_embedded_replica(tmp_path / "fleet", tls=True, shares_small_steps=False) as item:
+        yield Fleet(item, tmp_path)
+
+
+async def test_token_is_limited_revocable_and_stored_as_a_hash(fleet):
+    token_id = await fleet.create_token("--uses", 2, "--tag", "depot=north")
+    secret = read_join_token(fleet.token_file).secret
+    assert fleet.token_file.stat().st_mode & 0o077 == 0
+    for box_id in ("a", "a", "b"):
+        await fleet.join_box(box_id)
+        assert await fleet.read_version(box_id) == 1
+    with pytest.raises(OperationError, match="is exhausted"):
+        await fleet.join_box("c")
+    summary = await fleet.read_token(token_id)
+    assert (summary["state"], summary["box_ids"]) == ("exhausted", ["a", "b"])
+    assert len(await fleet.run_command("boxes", "--tag", "depot=north")) == 2
+
+    await fleet.run_command("join-token", "--renew", token_id, "--expires-in", "1s")
+    await asyncio.sleep(1)
+    with pytest.raises(OperationError, match="is expired"):
+        await fleet.join_box("c")
+    await fleet.run_command("join-token", "--renew", token_id, "--uses", 5)
+    await fleet.join_box("c")
+    assert (await fleet.run_command("join-token", "--revoke", token_id))["remaining_uses"] == 4
+    with pytest.raises(OperationError, match="is revoked"):
+        await fleet.join_box("d")
+    with pytest.raises(OperationError, match="is revoked"):
+        await fleet.run_command("join-token", "--renew", token_id)
+    fleet.token_file.unlink()
+    assert (await fleet.join_box("a")).changed_files == []
+    paths = [path for path in fleet.directory.rglob("*") if path.is_file()]
+    assert not [path for path in paths if secret.encode() in path.read_bytes()]
+
+
+async def test_join_takes_over_no_id(fleet):
+    token_id = await fleet.create_token("--uses", 9)
+    await fleet.run_command("enroll", "enrolled", "revoked")
+    for box_id in ("joined", "joined-revoked", "joined-replaced"):
+        await fleet.join_box(box_id)
+    for box_id in ("revoked", "joined-revoked"):
+        await fleet.run_command("revoke", box_id)
+    await fleet.run_command("enroll", "joined-replaced")
+    for box_id in ("enrolled", "revoked", "joined", "joined-revoked"):
+        with pytest.raises(OperationError, match="already enrolled or revoked"):
+            await fleet.join_box(box_id, "other")
+    for box_id in ("joined-revoked", "joined-replaced"):
+        with pytest.raises(OperationError, match="no valid join"):
+            await fleet.join_box(box_id)
+    with pytest.raises(InputError, match="not from a join of clone"):
+        await fleet.join_box("clone", "joined")
+    assert await fleet.read_version("joined") == 1
+
+    # The boxes of `init` have no record on the replicas, and release 0.4.0 did not count them.
+    for count, message in ((2, "was enrolled when"), (None, "may have been enrolled")):
+        fleet.replica.config = replace(fleet.replica.config, initial_box_count=count)
+        await fleet.restart_replica()
+        with pytest.raises(OperationError, match=message):
+            await fleet.join_box("box-0001")
+        if count:
+            await fleet.join_box("box-0002")
+    assert (await fleet.read_token(token_id))["remaining_uses"] == 5
+
+
+async def test_wrong_token_or_fleet_admits_nothing(fleet):
+    token_id = await fleet.create_token()
+    token = read_join_token(fleet.token_file)
+    other_ca_pem = create_authority("test").certificate_pem.decode()
+    for text, error_type, message in (
+        (JoinToken(token.ca_pem, token.template, token.id), OperationError, "no join token"),
+        (JoinToken(other_ca_pem, token.template, token.id, token.secret), OperationError, "sent"),
+        (encode_join_token(token)[:-8], InputError, "the whole token"),
+    ):
+        fleet.token_file.write_text(text if isinstance(text, str) else encode_join_token(text))
+        with pytest.raises(error_type, match=message):
+            await fleet.join_box("a")
+    text = encode_join_token(token)
+    fleet.token_file.write_text(f"\ufeff{text[:80]}\r\n{text[80:]}\r\n")
+    with pytest.raises(InputError, match="expected https"):
+        await fleet.join_box("a", url=fleet.replica.urls[0].replace("https", "http"))
+    await fleet.run_command("small-steps", "on")
+    with pytest.raises(OperationError, match="--accept-small-steps"):
+        await fleet.join_box("a")
+    with pytest.raises(OperationError, match="no token was created"):
+        await fleet.create_token()
+    await fleet.run_command("small-steps", "off")
+    await fleet.join_box("a")
+    assert (await fleet.read_token(token_id))["box_ids"] == ["a"]
+
+
+@pytest.mark.parametrize("write_count", range(6))
+async def test_join_that_lost_power_is_repeated_by_that_box_alone(fleet, monkeypatch, write_count):
+    """After the first write the reply arrives, so a loss of the second is also a lost reply."""
+    open_replacement, remaining_counts = files.open_replacement, [write_count]
+
+    def open_until_power_loss(path, **options):
+        if path.parent.name == "a":
+            if not remaining_counts[0]:
+                raise OSError("power loss")
+            remaining_counts[0] -= 1
+        return open_replacement(path, **options)
+
+    token_id = await fleet.create_token()
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "open_replacement", open_until_power_loss)
+        with pytest.raises(OSError, match="power loss"):
+            await fleet.join_box("a")
+    if write_count:
+        await fleet.run_command("join-token", "--renew", token_id)
+        with pytest.raises(OperationError, match="already enrolled"):
+            await fleet.join_box("a", "other")
+        await fleet.run_command("join-token", "--revoke", token_id)
+    await fleet.join_box("a")
+    assert await fleet.read_version("a") == 1
+
+
+async def test_boot_without_coverage_fails_only_before_the_first_join(fleet):
+    await fleet.create_token()
+    await fleet.join_box("a")
+    await fleet.replica.stop()
+    assert "unavailable" in (await fleet.join_box("a", timeout_s=0)).unavailable_reason
+    with pytest.raises(OperationError, match="unavailable"):
+        await fleet.join_box("b", timeout_s=0)
+
+
+async def test_joins_survive_a_restore_and_no_token_is_revived(fleet):
+    token_id = await fleet.create_token("--uses", 3, "--tag", "depot=north")
+    await fleet.join_box("before")
+    backup_file = fleet.directory / "backup.zip"
+    await asyncio.to_thread(write_backup, fleet.replica.operator, backup_file)
+    for box_id in ("after", "revoked"):
+        await fleet.join_box(box_id)
+    await fleet.run_command("revoke", "revoked")
+    version = await restore_replica(fleet.replica, backup_file)
+
+    assert await fleet.read_version("before") == version
+    with pytest.raises(OperationError, match="is suspended"):
+        await fleet.join_box("new")
+    with pytest.raises(OperationError, match="no valid join"):
+        await fleet.join_box("revoked")
+    for box_id in ("before", "after"):
+        assert "credential" not in {x.name for x in (await fleet.join_box(box_id)).changed_files}
+        assert await fleet.read_version(box_id) == version
+    await fleet.run_command("join-token", "--renew", token_id)
+    await fleet.join_box("new")
+    assert len(await fleet.run_command("boxes", "--tag", "depot=north")) == 4
+
+
+async def test_repeated_join_follows_both_rotations(fleet):
+    await fleet.create_token("--uses", 2)
+    for box_id in ("a", "parked"):
+        await fleet.join_box(box_id)
+    layout, ca_file = fleet.replica.layout, fleet.directory / "a" / "ca.pem"
+    for step in ("add", "promote", "retire"):
+        rotation.rotate_secret(layout, step)
+    await fleet.restart_replica()
+    with pytest.raises(RefusedError, match="not signed"):
+        await fleet.read_version("parked")
+    await fleet.join_box("parked")
+    assert await fleet.read_version("parked") == 1
+
+    other_pem = create_authority("balancer").certificate_pem
+    ca_file.write_bytes(ca_file.read_bytes() + other_pem)
+    for step in ("add", "promote", "retire"):
+        rotation.rotate_authority(layout, step)
+        await fleet.restart_replica()
+        await fleet.join_box("a")
+        assert ca_file.read_bytes() == layout.ca_file.read_bytes() + other_pem
+        assert await fleet.read_version("a") == 1
+
+
+async def test_enroll_takes_many_ids(fleet):
+    (ids_file := fleet.directory / "ids.txt").write_text("\ufeffb\r\n\r\nc \r\na\r\n")
+    options = ("--ids-file", ids_file, "--output-dir", fleet.directory)
+    with pytest.raises(InputError, match="x/y"):
+        await fleet.run_command("enroll", "a", "x/y", *options)
+    assert await fleet.run_command("boxes") == []
+    results = await fleet.run_command("enroll", "a", *options)
+    assert [item["box_id"] for item in results] == ["a", "b", "c"]
+    assert [await fleet.read_version(box_id) for box_id in "abc"] == [1, 1, 1]
+    shutil.copy(fleet.directory / "a" / "config.toml", fleet.directory / "b")
+    with pytest.raises(OperationError, match=r"of 3 ids; b: .* expected 'b'"):
+        await fleet.run_command("enroll", *options)
