@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[1]
 IMPORT_BOX = """
 import importlib, pkgutil, sys
 sys.modules.update(dict.fromkeys(sys.argv[1:]))
-import mirabel.box, mirabel.cli.application
+import mirabel.box, mirabel.cli.application, mirabel.cluster.joining
 for module in pkgutil.walk_packages(mirabel.box.__path__, "mirabel.box."):
     importlib.import_module(module.name)
 """

@@ -57,6 +57,9 @@ class Deployment:
         self.urls["balancer"] = f"https://127.0.0.2:{port}"
         self.wait_for_route(["balancer"])
 
+    def get_pid(self, name):
+        return self._processes[name].pid
+
     def kill_processes(self, *names):
         for process in [self._processes.pop(name) for name in names]:
             process.kill()
