@@ -208,7 +208,7 @@ async def test_new_box_needs_a_confirmation_once_small_steps_were_shared(replica
 
 @pytest.mark.parametrize(("answer", "is_enrolled"), [("y\n", True), ("\n", False)])
 async def test_terminal_asks_for_the_confirmation(replica, monkeypatch, answer, is_enrolled):
-    monkeypatch.setattr("mirabel.cli.commands.operate.sys", Mock())
+    monkeypatch.setattr("mirabel.cli.commands.enroll.sys", Mock())
     arguments = ["enroll", "new", "--data-dir", str(replica.layout.directory)]
     result = await asyncio.to_thread(CliRunner().invoke, create_application(), arguments, answer)
     assert "could reconstruct their images" in result.output
