@@ -3,7 +3,9 @@ import socket
 import numpy as np
 import pytest
 import safetensors.numpy
+from cryptography import x509
 
+from mirabel.box.config import BoxConfig
 from mirabel.cluster.layout import FleetLayout
 from mirabel.common import progress
 from mirabel.common.errors import InputError
@@ -223,6 +225,21 @@ def test_only_one_or_two_boxes_share_small_steps(
     output, config = initialize_fleet(tmp_path, *options)
     assert bool(config.start_with_small_steps) == is_shared
     assert ("shares_small_steps is on" in output) == is_shared
+
+
+def test_public_name_is_in_every_certificate_and_box(tmp_path, dataset_file, model_file):
+    options = ("--weights", model_file, "--dataset", dataset_file, "--boxes", 1)
+    options += ("--public-name", "Fleet.example.net:443", "--gateway", "g0.example.net")
+    _, config = initialize_fleet(tmp_path, *options)
+    invoke_command("add-gateway", "g1.example.net", "--data-dir", tmp_path / "fleet")
+    paths = list(tmp_path.glob("fleet/nodes/*/certificate.pem"))
+    assert (len(paths), config.initial_box_count) == (3, 1)
+    for path in paths:
+        extensions = x509.load_pem_x509_certificate(path.read_bytes()).extensions
+        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        assert x509.DNSName("fleet.example.net") in names
+    box = read_toml(tmp_path / "fleet/nodes/box-0000/config.toml", BoxConfig)
+    assert box.coordinator_urls == ("https://fleet.example.net:443",)
 
 
 def test_a_coordinators_id_cannot_be_enrolled(tmp_path, dataset_file, model_file):

@@ -112,6 +112,7 @@ async def test_no_route_changes_anything_without_the_right_credential(cluster, o
     assert len(changes) >= 12
     for method, template in changes:
         action = "join" if "membership" in template else "freeze"
+        action = "abort" if "rollout" in template else action
         path = template.format(
             action=action,
             version=1,
