@@ -6,12 +6,13 @@ import os
 import signal
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
 from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
+from benchmarks.rounds.latency import run_proxy
 from benchmarks.rounds.measurement import ResourceMeter, use_checkout, use_cores
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import LOCAL_RECORD_ROOT, FleetPlan
@@ -189,15 +190,28 @@ def summarize_outcomes(outcomes, ends_at):
 
 
 @contextlib.contextmanager
-def run_coordinators(options, round_period_s, traffic, replica_count=3, has_record=False):
+def run_coordinators(
+    options, round_period_s, traffic, replica_count=3, has_record=False, assets=None
+):
     """Yield a cluster of frozen replicas."""
-    assets = prepare_assets(DataSettings(), seed=1)
+    assets = assets or prepare_assets(DataSettings(), seed=1)
     worker_count = options.workers
     if worker_count is None and options.checkout is None:  # an older checkout has no workers
         worker_count = get_default_worker_count(len(options.server_cores) // replica_count)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
         ports = stack.enter_context(PortReservation())
+
+        def plan_coordinator():
+            plan = plan_local_coordinator(ports)
+            if not options.round_trip_ms:
+                return plan
+            proxy_ports = ports.reserve_port(), ports.reserve_port()
+            for pair in zip(proxy_ports, (plan.port, plan.etcd_peer_port), strict=True):
+                with use_cores(options.server_cores):
+                    stack.enter_context(run_proxy(*pair, options.round_trip_ms / 1000))
+            return replace(plan, replica_proxy_port=proxy_ports[0], etcd_proxy_port=proxy_ports[1])
+
         plan = FleetPlan(
             fleet=FleetSettings(
                 fleet_id="benchmark",
@@ -207,7 +221,7 @@ def run_coordinators(options, round_period_s, traffic, replica_count=3, has_reco
             ),
             initial_model_file=assets.initial_model_file,
             validation_file=assets.validation_file,
-            coordinators=tuple(plan_local_coordinator(ports) for _ in range(replica_count)),
+            coordinators=tuple(plan_coordinator() for _ in range(replica_count)),
             boxes=(),
             tls=traffic.tls,
             start_frozen=True,

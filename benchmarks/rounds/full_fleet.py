@@ -1,6 +1,7 @@
-"""Whole rounds of a large emulated fleet over TLS: reports, cohorts, the commit and its delivery.
+"""The start and whole rounds of a large emulated fleet over TLS, from reports to the delivery.
 
     python -m benchmarks.rounds.full_fleet --boxes 50000 --faults none none kill stop
+    python -m benchmarks.rounds.full_fleet --boxes 50000 --cold --resnet --round-trip-ms 60
 
 The boxes boot during the first round. A fault hits every process of the leader's machine 0.2 s
 before a round's end. Delivery is timed from the first box that hears of the commit.
@@ -9,8 +10,16 @@ Give the boxes a core for every 3,000. If `emulator_lag_s` nears a box's timeout
 `delivery_cpu_s` fills their cores, the figures are those of the emulator.
 """
 
+import json
+
 from benchmarks.rounds.large_fleet import FAULT_SIGNALS, create_fleet_parser, run_large_fleet
 from benchmarks.rounds.measurement import print_result
+
+SUMMARY_KEYS = (
+    *("fault", "with_version", "last_version_s", "uploads", "counted", "commit_after_end_s"),
+    *("delivered_p99_s", "delivery_cpu_s", "failed_reports", "emulator_lag_s", "cores", "steal_s"),
+    *("status_s", "boxes_s", "explain_s", "dashboard_s"),
+)
 
 
 def main():
@@ -20,15 +29,23 @@ def main():
         "--faults", nargs="*", choices=choices, default=list(choices), help="by round"
     )
     parser.add_argument("--fault-lead-s", type=float, default=0.2)
-    options = parser.parse_args()
-    with run_large_fleet(options, has_model=True) as fleet:
-        fleet.operator.resume_fleet()
-        print_result(**fleet.start_boxes(options.window_s))
-        for fault in options.faults:
-            print_result(
-                **fleet.play_round(None if fault == "none" else fault, options.fault_lead_s)
-            )
-        print_result(**fleet.time_queries())
+    options, results = parser.parse_args(), []
+
+    def record_result(figures):
+        print_result(**figures)
+        results.append({key: figures[key] for key in SUMMARY_KEYS if key in figures})
+
+    try:
+        with run_large_fleet(options) as fleet:
+            fleet.operator.resume_fleet()
+            record_result(fleet.start_boxes(options.window_s))
+            for fault in options.faults:
+                name = None if fault == "none" else fault
+                record_result(fleet.play_round(name, options.fault_lead_s))
+            record_result(fleet.time_queries())
+    finally:
+        for figures in json.loads(json.dumps(results), parse_float=lambda x: round(float(x), 1)):
+            print(str(figures).replace("'", "").replace(": ", "=").replace(",", "")[1:-1])
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ import psutil
 from benchmarks.rounds.emulated_boxes import EmulatedFleet, Observations, Target
 from benchmarks.rounds.fleet import Traffic, find_leader, run_coordinators, signal_replica
 from benchmarks.rounds.measurement import create_parser, time_call, use_cores
+from benchmarks.rounds.resnet_assets import prepare_resnet_assets
 from mirabel.cluster.gateways import add_gateway
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.local import LocalCluster
@@ -41,6 +42,8 @@ def create_fleet_parser(description):
     parser.add_argument("--round-period", type=float, default=120.0)
     parser.add_argument("--window-s", type=float, default=60.0, help="in which the boxes boot")
     parser.add_argument("--gateways", type=int, default=0, help="of one process, as the only URLs")
+    parser.add_argument("--cold", action="store_true", help="each box first downloads the version")
+    parser.add_argument("--resnet", action="store_true", help="boxes hold its base; needs PyTorch")
     parser.add_argument("--poll", action="store_true", help="the boxes open no stream")
     parser.add_argument(
         "--uplink-mbit-s",
@@ -62,7 +65,7 @@ class CpuMeter:
     """Measures the servers' and the boxes' processes, by role, since its creation."""
 
     def __init__(self, box_pids):
-        self._box_pids = box_pids
+        self._box_pids, self._first_steal_s = box_pids, psutil.cpu_times().steal
         self._started_s, self._first_s, self._processes = time.monotonic(), {}, {}
         self.sample_processes()
         self._first_s = {pid: cpu_s for pid, (_, cpu_s, _) in self._processes.items()}
@@ -92,6 +95,7 @@ class CpuMeter:
             "cores": {role: round(sum(items), 3) for role, items in cores.items()},
             "busiest_process_cores": {role: round(max(items), 3) for role, items in cores.items()},
             "server_cpu_ms_per_box": round(1000 * server_cores * elapsed_s / box_count, 2),
+            "steal_s": psutil.cpu_times().steal - self._first_steal_s,
             "rss_mb": {role: round(size / 1e6) for role, size in memory.items()},
         }
 
@@ -225,12 +229,15 @@ def _run_gateway(layout, port):
 
 
 @contextlib.contextmanager
-def run_large_fleet(options, has_model):
+def run_large_fleet(options):
     with contextlib.ExitStack() as stack:
         cluster, layout = None, FleetLayout(options.fleet_dir)
         if options.fleet_dir is None:
             traffic = Traffic(tls=True, is_compressed=True)
-            cluster = stack.enter_context(run_coordinators(options, options.round_period, traffic))
+            assets = prepare_resnet_assets() if options.resnet else None
+            cluster = stack.enter_context(
+                run_coordinators(options, options.round_period, traffic, assets=assets)
+            )
             layout, ports = cluster.layout, stack.enter_context(PortReservation())
             with use_cores(options.server_cores):
                 for _ in range(options.gateways):
@@ -238,18 +245,19 @@ def run_large_fleet(options, has_model):
             time.sleep(GATEWAY_START_S * bool(options.gateways))
         config = read_toml(layout.get_config_file("coordinator-0"), CoordinatorConfig)
         operator, fleet = OperatorClient(layout.operator_config_file), config.fleet
-        digest = operator.get_replica_status(config.address.url).fleet.model.digest
+        urls = operator.config.coordinator_urls
+        digest = operator.get_replica_status(urls[0]).fleet.model.digest
         content = operator.send_with_failover("GET", f"/v1/models/{digest}")
         model = load_model(fleet.model).read_architecture(content)
         codec = get_policy(fleet.policy, fleet.policy_overrides).codec
         gateways = [read_toml(path, GatewayConfig) for path in layout.list_config_files("gateway")]
         target = Target(
-            urls=tuple(item.url for item in gateways or config.replicas),
+            urls=tuple(item.url for item in gateways) or urls,
             secret=read_secret(config.secret_file),
             ca_file=layout.ca_file if config.tls else None,
             fleet=fleet,
             update=create_random_update(model, 0, codec.get_update_bits(model.trains_scales)),
-            has_model=has_model,
+            has_model=not options.cold,
             has_streams=not options.poll,
             uplink_mbit_s=options.uplink_mbit_s,
         )

@@ -25,6 +25,7 @@ def create_parser(description):
     parser.add_argument("--server-cores", type=parse_cores, default=cores[:middle], metavar="A-B")
     parser.add_argument("--client-cores", type=parse_cores, default=cores[-middle:], metavar="A-B")
     parser.add_argument("--directory", type=Path, default=Path(), help="on the disk to measure")
+    parser.add_argument("--round-trip-ms", type=float, default=0.0, help="between the replicas")
     parser.add_argument("--checkout", type=Path, help="run the replicas from another checkout")
     parser.add_argument(
         "--workers", type=int, help="of each replica; by default as on its share of the cores"

@@ -26,7 +26,12 @@ import psutil
 from stalls import DEADLINE_MS, count_causes, play_run, read_stalls
 
 from mirabel.box.serving.priority import raise_priority
-from mirabel.harness.history.events import ManifestObservation, read_events
+from mirabel.harness.history.events import (
+    AcceptanceObservation,
+    Injection,
+    ManifestObservation,
+    read_events,
+)
 from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 
 HOG_PRIORITY, SAMPLER_PRIORITY = 40, 2
@@ -227,6 +232,18 @@ def print_rounds(events):
             )
 
 
+def print_acceptances(events):
+    """Show how much of a flood was still to come at each fault of a coordinator."""
+    times_s = [item.time_s for item in events.get_events(AcceptanceObservation)]
+    for fault in events.get_events(Injection):
+        if fault.target == "coordinator" and times_s:
+            later_count = sum(time_s > fault.time_s for time_s in times_s)
+            print(
+                f"{fault.kind} at {fault.time_s:.1f} s: {later_count} of {len(times_s)} uploads "
+                f"were accepted later, the last at {max(times_s):.1f} s"
+            )
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--scenario")
@@ -257,7 +274,8 @@ def main():
         for line, details in itertools.pairwise(output.splitlines()):
             if line.startswith(("P2  ", "P3  ", "P4  ", "P5  ", "load  ")):
                 print(*line.split()[:2], details.strip())
-        print_rounds(read_events(directory))
+        print_acceptances(events := read_events(directory))
+        print_rounds(events)
         print_totals(*intervals)
         print_late_requests(directory, late, counts)
         print_recovery(counts)
