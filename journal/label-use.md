@@ -103,3 +103,22 @@ Now the used labels are a position and its exceptions (`UsedLabels`), which the 
 | A position for each condition | A label's condition changes as variants appear, so it could count twice |
 | Keep deferred frames in memory | A second buffer as large as the store, with a smaller bound than the log's |
 | Send the stable model's update first at an onset | A box uploads once a round, so recovery would start a round later |
+
+## Weight and use are two things
+
+Four losses were left, and three had one cause: a label was used up when an update had its *weight*. A starved box's zero update used up all of
+its labels, and so did one step of 8 rows, or a step after the store had replaced them. Now an update uses up the labels that its batches drew, or the
+whole store once the epochs have run. The others become exceptions. `arrival_counts` carries their weight, so `example_counts` adds up to the accepted labels.
+
+- **Turns.** Every fourth round, the agent finds the labels that the trainer's focus defers, and picks one of their models. A second learner trains it,
+  so the drift's store, alignment and trials are undisturbed, and no camera changes its model.
+- **Eviction** takes segments with only used labels first. It counts what it drops by the stored update's start, so it may overstate by one update.
+- **The upgrade.** 0.4.0 stored the log's end with an update, which is past the labels that came after the trainer's stop. Its records name a round, but
+  one flush late. So the new box looks for the run of records with the update's six counts.
+
+| Option | Why not |
+| --- | --- |
+| Only drawn labels are used up, even after all epochs | Batches of frames are sampled, and a task may have almost no priority, so a remainder would be uploaded for ever |
+| Switch the served variant for a turn, as late labels do | A drifted camera would lose its model for a round |
+| Rewrite segments with only their unused labels | Positions are offsets. A busy box's log lasts 11 minutes, and a turn comes every 8 |
+| Train again on all of 0.4.0's last two rounds | They would count twice. It remains the fallback if no run matches |

@@ -281,7 +281,7 @@ async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box,
         await box.read_pids()
     await box.send_labels(20, "later")
     record = await collect_update(fleet)
-    assert record.example_counts == (40, 0, 0)
+    assert record.weight_counts == (40, 0, 0)
     assert record.step_count > 0
     assert box.pids["server"] == server_pid
     assert os.sched_getscheduler(box.pids["trainer"]) == os.SCHED_IDLE

@@ -112,7 +112,7 @@ def test_an_alarm_restarts_the_round_so_that_one_step_gives_the_new_statistics()
     learner.discard_examples(0, 5.0)  # repeated with every job
     committed = commit_updates(model, weights, [learner.build_update()])
     assert measure_errors(model, committed, dark_frames)[0] < 0.2
-    assert decode_update(model, learner.build_update())[0].example_counts == (40, 40, 40)
+    assert decode_update(model, learner.build_update())[0].weight_counts == (40, 40, 40)
 
 
 def test_a_step_spends_the_credit_of_every_label_in_its_batch():

@@ -50,3 +50,27 @@ def test_adaptation_fits_only_new_labels_and_comes_before_training(is_new):
 def test_heads_that_are_too_large_are_not_adapted(monkeypatch):
     monkeypatch.setattr(adaptation, "HEAD_BYTES_MAX", 0)
     assert create_learner({"adaptation.enabled": True}).plan_step(1.0, has_training=False) is None
+
+
+@pytest.mark.parametrize("step_count_max", [0, 1, 12])
+def test_starved_box_trains_on_each_label_although_its_store_cannot_hold_them(step_count_max):
+    policy = get_policy("dpp", {"training.store_bytes_max": 1, "training.replay_fraction": 0})
+    learner, used = VariantLearner(MODEL, policy, ComputeCosts(), seed=0), UsedLabels()
+    examples = serve_examples(MODEL, WEIGHTS, create_data(200, seed=0), 0)
+    log, records, drawn = [(examples, 1 + np.arange(200))], [], set()
+    for version in range(1, 20):
+        learner.start_round(WEIGHTS, version, 0, used)
+        if version == 1:
+            learner.add_examples(examples, 0.0)
+        learner.set_focus(TrainingFocus(earlier_variants=(0,)))
+        learner.restore_labels(lambda _: log, lambda: 0, now_s := 1000.0 * version)
+        for _ in range(step_count_max if version == 1 else 1000):
+            if step := learner.plan_step(now_s):
+                learner.run_step(step)
+                drawn.update(row.tobytes() for row in step.batch.inputs)
+        learner.count_untrained_examples()
+        if progress := learner.get_progress():
+            records.append(progress.record)
+            used = progress.used_labels
+    assert records[0].weight_counts == (200, 0, 0)
+    assert sum(record.example_counts[0] for record in records) == len(drawn) == 200

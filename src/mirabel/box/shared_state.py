@@ -6,6 +6,7 @@ or carries a checksum, which exposes a torn or reordered write on any CPU archit
 """
 
 import contextlib
+import logging
 import mmap
 import os
 import secrets
@@ -13,7 +14,7 @@ import struct
 import time
 import zlib
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -29,6 +30,8 @@ from mirabel.learning.variants.selection import SWITCH_REASONS
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.meter import IdleAccount
 from mirabel.wire.boxes import LOAD_ERROR_LENGTH_MAX, LoadFailure
+
+logger = logging.getLogger(__name__)
 
 # The agent empties the ring every 2.5 s, so this many rows cover 1,600 labels a second.
 RING_ROW_COUNT = 4096
@@ -190,6 +193,8 @@ class SharedState:
         self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
+        # By the limit. The server writes the first, and the agent the second.
+        self.dropped_label_counts = {key: _allocate_counters(1) for key in ("disk", "count")}
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
@@ -356,6 +361,12 @@ class SharedState:
         if not flushes or end > flushes[-1].end:
             content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
+
+    def record_dropped_labels(self, limit: Literal["disk", "count"], label_count: int) -> None:
+        """Count and log labels that no update has trained on, and now none will."""
+        if label_count:
+            self.dropped_label_counts[limit][0] += label_count
+            logger.warning("labels_dropped", extra={"limit": limit, "label_count": label_count})
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""

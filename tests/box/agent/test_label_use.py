@@ -1,23 +1,30 @@
 """A label is used up only by a counted update. The agent and the trainer are the product's."""
 
 import asyncio
+import collections
 import contextlib
+import dataclasses
 import math
 import time
 
+import msgspec
+import numpy as np
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord, find_log_end
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.trainer import Trainer
-from mirabel.learning.exchange.updates import inspect_update
+from mirabel.common.files import compute_digest
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update, inspect_update
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.meter import IdleAccount
 from mirabel.wire.boxes import Directive, UploadStatus
+from tests.box.agent.test_variants import BRIGHT, DARK, Cameras
 from tests.support.fake_coordinator import FakeReplica, create_error, create_reply
 from tests.support.learning import create_data, serve_examples
 from tests.support.waiting import wait_until_async
@@ -49,10 +56,13 @@ class TrainingBox:
             box.data_dir, model, create_learner, NativeDevice(), box.channel, box.state
         )
 
-    def add_labels(self, task_index, label_count):
+    def add_labels(self, task_index, label_count, frames=None, variant=0):
         model = self.fleet.model
         data = create_data(label_count, seed=task_index)
         examples = serve_examples(model, model.initialize_weights(1), data, task_index)
+        examples.variants[:] = variant
+        if frames is not None:
+            examples.inputs[:] = frames
         with contextlib.closing(LabelLogWriter(self.box.data_dir, 1 << 20)) as writer:
             writer.append_record(LabelRecord(time.time(), examples))
         self.box.state.set_label_log_end(writer.end)
@@ -246,5 +256,66 @@ async def test_box_keeps_its_weight_if_serving_starves_the_trainer(training_box,
     box.state.publish_device(1000.0, IdleAccount(0.0, 0.0, 0.0))
     await training_box.end_round("uploaded", has_cpu_time=False)
     summary = training_box.get_summary()
-    assert (summary.record.example_counts, summary.norm > 0) == ((40, 0, 3), has_step)
+    assert (summary.record.weight_counts, summary.norm > 0) == ((40, 0, 3), has_step)
+    assert summary.record.example_counts == (40 * has_step, 0, 0)
+    box.state.publish_device(0.0, IdleAccount(0.0, 0.0, 0.0))
+    await training_box.boot()
+    summary = await training_box.upload_next_round()
+    assert (summary.record.example_counts, summary.norm > 0) == ((40 - 40 * has_step, 0, 3), True)
     await assert_counted_once(training_box, 0)
+
+
+@pytest.mark.parametrize("is_counted", [True, False])
+async def test_upgrade_from_0_4_0_keeps_the_labels_that_its_update_did_not_count(
+    box, fleet, monkeypatch, is_counted
+):
+    """Its update holds the log's end, which is past the labels that came after the last step."""
+    monkeypatch.setattr(EARLY_ROUND_FRACTION, -math.inf)
+    await box.boot()
+    await box.wait_for_version(fleet.commit_version().version)
+    await box.stop()
+    model, round_number = fleet.model, fleet.round
+    with contextlib.closing(LabelLogWriter(box.data_dir, 1 << 20)) as writer:
+        for label_count, age in ((30, 1), (5, 1), (20, 0), (4, 0), (7, -1)):
+            data = create_data(label_count, seed=0)
+            arrays = dataclasses.asdict(serve_examples(model, model.initialize_weights(1), data, 0))
+            arrays |= {"is_wrong": np.arange(label_count) == 0, "wall_time_s": np.zeros(1)}
+            arrays |= {"format": np.array([3]), "round": np.array([round_number - age])}
+            writer.append_body(safetensors.numpy.save(arrays))
+    record = TrainingRecord((25, 0, 0), (2, 0, 0), (1.0, 0.0, 0.0), 5)
+    payload = encode_update(model, record, np.zeros(model.parameter_count, np.float32))
+    fields = {"format_version": 1, "round": round_number, "box_id": box.config.id}
+    fields |= {"base_version": 2, "digest": compute_digest(payload), "payload": payload}
+    content = msgspec.msgpack.encode(fields | {"label_log_end": writer.end})
+    (box.data_dir / "update").write_bytes(content)
+    status = UploadStatus("counted" if is_counted else "absent", digest=fields["digest"])
+    patch_statuses(monkeypatch, [create_reply(status)])
+    fleet.commit_version()
+    await (training_box := TrainingBox(box, fleet)).boot()
+    await assert_counted_once(training_box, 11 if is_counted else 36)
+
+
+async def test_box_that_stays_drifted_trains_each_other_label_on_its_own_model(
+    box, fleet, monkeypatch
+):
+    monkeypatch.setattr(EARLY_ROUND_FRACTION, -math.inf)
+    monkeypatch.setattr("mirabel.learning.variants.label_turns._DRIFT_PERIOD_COUNT", 0)
+    cameras, training_box = Cameras(box, fleet), TrainingBox(box, fleet)
+    await training_box.boot()
+    await box.wait_for_version(3)
+    await wait_until_async(lambda: cameras.send_frame(DARK) == 1)
+    training_box.add_labels(0, 12, cameras.draw_frames(BRIGHT, 12))
+    counts = collections.Counter()
+    for _ in range(5):
+        training_box.add_labels(0, 10, cameras.draw_frames(DARK, 10), variant=1)
+        fleet.add_version(fleet.pointers[-1].digest, variants=(cameras.offer,))
+        await box.wait_for_version(fleet.pointers[-1].version, variant=1)
+        await training_box.train()
+        await asyncio.sleep(0.1)
+        await training_box.train()
+        await training_box.end_round("uploaded")
+        record = training_box.get_summary().record
+        counts[record.variant] += sum(record.example_counts)
+        assert cameras.send_frame(DARK) == 1
+    assert counts[0] == 12
+    assert counts[1] > 0

@@ -262,8 +262,8 @@ class Cameras:
 
     def __init__(self, box, fleet):
         self._box, self._generator = box, np.random.default_rng(0)
-        reference = create_reference(describe_frames(self._draw_frames(BRIGHT, 500)).statistics)
-        statistics = describe_frames(self._draw_frames(DARK, 50)).statistics
+        reference = create_reference(describe_frames(self.draw_frames(BRIGHT, 500)).statistics)
+        statistics = describe_frames(self.draw_frames(DARK, 50)).statistics
         first = fleet.commit_version({0: 0, 1: 0})
         self.offer = replace(first.variants[0], signature=encode_signature(statistics.mean(axis=0)))
         fleet.add_version(first.digest, variants=(self.offer,), input_reference=reference)
@@ -272,11 +272,11 @@ class Cameras:
         """Return the variant that answers it."""
         state, now_s = self._box.state, time.monotonic()
         camera = state.cameras.record_request(name, (0,), now_s)
-        state.cameras.add_frame(camera, self._draw_frames(brightness, 1).tobytes(), now_s)
+        state.cameras.add_frame(camera, self.draw_frames(brightness, 1).tobytes(), now_s)
         announcement = state.get_announcement()
         return 0 if camera in announcement.stable_cameras else announcement.variant
 
-    def _draw_frames(self, brightness, count):
+    def draw_frames(self, brightness, count):
         return self._generator.normal(brightness, 20, (count, 6, 8)).astype(np.uint8)
 
 

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord, pack_position
+from mirabel.learning.training.unused_labels import UsedLabels
 from tests.support.learning import create_data, load_small_model, serve_examples
 
 BYTES_MAX = 1 << 18
@@ -41,6 +42,24 @@ def test_reader_yields_each_record_once_across_writer_restarts(tmp_path, example
     np.testing.assert_array_equal(records[0].examples.inputs, examples.inputs)
 
 
+def test_unused_labels_outlast_newer_used_ones_and_their_eviction_is_counted(tmp_path, examples):
+    dropped_counts, used = [], UsedLabels()
+    writer = LabelLogWriter(tmp_path, BYTES_MAX, 1, lambda: used, dropped_counts.append)
+    writer.append_record(LabelRecord(0, examples))
+    deferred = pack_position(writer.end) - np.arange(2)
+    for time_s in range(1, 1001):
+        writer.append_record(LabelRecord(time_s, examples))
+        used = UsedLabels.create(pack_position(writer.end), deferred)
+    times_s = read_times(LabelLogReader(tmp_path))
+    assert (times_s[0], times_s[-1], len(times_s) < 500, sum(dropped_counts)) == (0, 1000, True, 0)
+    for time_s in range(1001, 2001):  # an outage
+        writer.append_record(LabelRecord(time_s, examples))
+    writer.close()
+    first_time_s = read_times(LabelLogReader(tmp_path))[0]
+    assert sum(dropped_counts) == 2 + 3 * (first_time_s - 1001) > 2
+    assert sum(path.stat().st_size for path in tmp_path.glob("labels/*")) <= BYTES_MAX
+
+
 def test_record_of_the_first_release_is_read(tmp_path):
     body = safetensors.numpy.save(
         {
@@ -55,7 +74,7 @@ def test_record_of_the_first_release_is_read(tmp_path):
     (tmp_path / "labels").mkdir()
     content = struct.pack("<II", len(body), zlib.crc32(body)) + body
     (tmp_path / "labels" / "000000000001").write_bytes(content)
-    ((wall_time_s, examples, _),) = LabelLogReader(tmp_path).read_records()
+    ((wall_time_s, examples, *_),) = LabelLogReader(tmp_path).read_records()
     assert wall_time_s == 5.0
     assert (examples.is_wrong.tolist(), examples.variants.tolist()) == ([False, True], [0, 0])
 

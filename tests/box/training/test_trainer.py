@@ -86,7 +86,8 @@ def test_new_trainer_trains_on_the_log_and_saves_every_step(trainer, channel, jo
     assert (snapshots[1].parameters != snapshots[2].parameters).any()
     ((now_s, checkpoint),) = collect_checkpoints(trainer, channel, range(90, 130, 10))
     record = inspect_update(MODEL, checkpoint.payload).record
-    assert (now_s, record.step_count, record.example_counts) == (100, 4, (200, 0, 0))
+    assert (now_s, record.step_count, record.weight_counts) == (100, 4, (200, 0, 0))
+    assert 24 <= record.example_counts[0] <= 32  # in four batches of 8, with replay
 
 
 def test_trainer_that_stops_in_a_snapshot_leaves_the_step_before(
@@ -160,7 +161,7 @@ def test_labels_too_few_for_a_step_count_once_in_the_next_round(
 
 @pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
 @pytest.mark.parametrize("step_count", [0, 1])
-def test_labels_that_get_no_compute_count_once_in_their_own_round(
+def test_labels_that_get_no_compute_have_weight_at_once_and_are_trained_on_later(
     tmp_path, monkeypatch, trainer, channel, job, step_count
 ):
     trainer.accept_job(job, 0.0)
@@ -172,10 +173,11 @@ def test_labels_that_get_no_compute_count_once_in_their_own_round(
         ((_, checkpoint),) = collect_checkpoints(trainer, channel, [30, 100])
     assert checkpoint.payload
     summary = inspect_update(MODEL, checkpoint.payload)
-    assert (summary.record.example_counts, summary.norm > 0) == ((200, 30, 0), step_count > 0)
+    assert (summary.record.weight_counts, summary.norm > 0) == ((200, 30, 0), step_count > 0)
     assert summary.record.task_weights == pytest.approx(job.guidance.weights)
     trainer.accept_job(start_next_round(job, checkpoint), 30.0)
-    assert collect_record(trainer, channel, [30, 100]) is None
+    record = collect_record(trainer, channel, [30] * 99 + [100])
+    assert (record.example_counts, record.arrival_counts) == ((200 - 8 * step_count, 30, 0), ())
 
 
 @pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
@@ -200,13 +202,13 @@ def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(
     writer.append_record(LabelRecord(time.time(), examples))
     writer.close()
     trainer.accept_job(job, 0.0)
-    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0] * 99 + [100])
     assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (200, 0, 0)
 
     job = start_next_round(job, checkpoint)
     changes = {"key": RoundKey(2, 2), "base": file, "stop_time_s": 200.0}
     trainer.accept_job(msgspec.structs.replace(job, **changes), 101.0)
-    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101, 200])
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101] * 99 + [200])
     assert inspect_update(larger, checkpoint.payload).record.example_counts == (0, 0, 0, 30)
 
 

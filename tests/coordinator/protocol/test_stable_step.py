@@ -41,7 +41,7 @@ class SlowGateFleet:
             if is_old_box:  # release 0.4.0 has the record's first nine fields
                 header, body = updates._split_payload(payload)
                 values = msgspec.structs.astuple(header.record)[:9]
-                payload = updates._encode_header((values, header.quantized)) + body
+                payload = updates._pack_header(values, header.quantized) + body
             fields = (f"box-{index}", head.round, head.current.version, payload)
             upload = self.replica.create_upload(*fields)
             await self.replica.send_upload(upload)

@@ -96,11 +96,11 @@ class Invitation:
             return payload
         record = read_record(payload)
         # Labels from before a restart may have waited too, and the draw did not weigh them.
-        share = self._label_count / max(sum(record.example_counts), 1)
+        share = self._label_count / max(sum(record.weight_counts), 1)
         share = 1 if record.is_pooled else share  # whose counts divide its step
         counts = {
             name: tuple(min(max(round(share * count), 1), count) for count in getattr(record, name))
-            for name in ("example_counts", "wrong_counts")
+            for name in ("example_counts", "wrong_counts", "arrival_counts")
         }
         return replace_record(payload, invitation_probability=probability, **counts)
 

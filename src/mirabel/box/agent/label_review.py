@@ -1,46 +1,62 @@
-"""Shows the selector the unused labels of the log, so that it finds those of ended drifts."""
+"""Reads the unused labels of the log, to find those of ended drifts and those that need a turn."""
 
+import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
-from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.round_machine import RoundMachine
 from mirabel.box.storage.label_log import LogPosition
 from mirabel.box.training.label_positions import read_labels_again
 from mirabel.box.training.messages import TrainingJob
-from mirabel.learning.variants.late_labels import LabelRows, describe_unused_labels
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.label_turns import find_waiting_labels
+from mirabel.learning.variants.late_labels import describe_unused_labels
 from mirabel.learning.variants.selection import VariantSelector
 
 
 class LabelReviewer:
     def __init__(
-        self, context: AgentContext, selector: VariantSelector, on_review: Callable[[], None]
+        self,
+        context: AgentContext,
+        selector: VariantSelector,
+        machine: RoundMachine,
+        on_review: Callable[[], None],
     ) -> None:
         self._context = context
         self._selector = selector
+        self._machine = machine
         self._on_review = on_review
-        self._signal = Signal()
-        self._request: tuple[TrainingJob, LogPosition] | None = None
+        self._requests = asyncio.Queue[tuple[TrainingJob, LogPosition, bool]]()
+        self._is_busy = False
 
     def review_labels(self, job: TrainingJob | None, now_s: float) -> None:
         """Call this after the selector has observed the labels of the last flush."""
-        if job is None or self._request is not None:
+        if job is None or self._is_busy:
             return
-        if self._selector.needs_unused_labels(job.key.round, job.used_labels, now_s):
+        is_late = self._selector.needs_unused_labels(job.key.round, job.used_labels, now_s)
+        if is_late or self._machine.begin_turn_review(job, now_s):
             flushes = self._context.shared_state.list_label_flushes()
-            self._request = (job, flushes[-1].end if flushes else LogPosition(0, 0))
-            self._signal.notify()
+            self._is_busy = True
+            log_end = flushes[-1].end if flushes else LogPosition(0, 0)
+            self._requests.put_nowait((job, log_end, is_late))
 
     async def run(self) -> None:
+        disk = self._context.disk
         while True:
-            await self._signal.wait()
-            if (request := self._request) is not None:
-                rows = await self._context.disk.run(self._describe_labels, *request)
-                self._selector.observe_unused_labels(rows, request[0].key.round, time.monotonic())
-                self._on_review()
-                self._request = None
+            job, log_end, is_late = await self._requests.get()
+            log, used = self._read_log(job, log_end), job.used_labels
+            if is_late:
+                rows = await disk.run(describe_unused_labels, log, used)
+                self._selector.observe_unused_labels(rows, job.key.round, time.monotonic())
+            else:
+                trains_scales = not self._selector.inputs.follows_drifts
+                labels = await disk.run(find_waiting_labels, log, used, job.focus, trains_scales)
+                self._machine.finish_turn_review(job.key, labels, time.monotonic())
+            self._is_busy = False
+            self._on_review()
 
-    def _describe_labels(self, job: TrainingJob, log_end: LogPosition) -> LabelRows:
+    def _read_log(self, job: TrainingJob, log_end: LogPosition) -> Iterator[tuple[Examples, Array]]:
         start = job.used_labels.get_first_unused_position()
-        log = read_labels_again(self._context.config.data_dir, log_end, job.base.version, start)
-        return describe_unused_labels(log, job.used_labels)
+        return read_labels_again(self._context.config.data_dir, log_end, job.base.version, start)

@@ -69,7 +69,7 @@ class Agent:
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
-        self._reviewer = LabelReviewer(context, self._selector, self._flush_state)
+        self._reviewer = LabelReviewer(context, self._selector, self._machine, self._flush_state)
         self._flush_time_s = 0.0
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")

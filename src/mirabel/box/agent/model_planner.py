@@ -9,6 +9,12 @@ from msgspec.structs import replace
 from mirabel.box.storage.models import ModelFile
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
+from mirabel.learning.variants.label_turns import (
+    LabelTurn,
+    WaitingLabels,
+    choose_turn,
+    has_recent_drift,
+)
 from mirabel.learning.variants.selection import VariantSelector
 
 # A delta is about an eighth of the model, so a longer chain would save little.
@@ -41,6 +47,7 @@ class ModelPlanner:
         # The box may have served this version.
         self.minimum_version = max((file.version for file in self.files), default=0)
         self.pointer: ModelPointer | None = None  # the newest version that the box knows of
+        self.turn: LabelTurn | None = None  # of the open round
         self._restored_cameras: frozenset[int] = frozenset()
 
     def restore_stable_cameras(self, stable: ModelFile, cameras: Iterable[int]) -> None:
@@ -131,6 +138,19 @@ class ModelPlanner:
         files = tuple(map(self.candidates.get, trial.variants if trial else ()))
         return () if None in files else tuple(filter(None, files))
 
+    def start_turn(self, labels: WaitingLabels, round_number: int, onset_max_s: float) -> None:
+        if self.pointer is not None:
+            variants = [key for key, item in self.pointer.models.items() if not item.canary]
+            self.turn = choose_turn(labels, self.selector, variants, round_number, onset_max_s)
+
+    def get_turn(self) -> tuple[LabelTurn, ModelFile] | None:
+        """Return the turn and its base, once that is here, and unless a drift has begun since."""
+        turn, installed = self.turn, self.installed
+        if turn is None or installed is None or has_recent_drift(self.selector, turn.onset_max_s):
+            return None
+        base = installed if installed.variant == turn.variant else self.candidates.get(turn.variant)
+        return None if base is None else (turn, base)
+
     def plan_fetch(self) -> Fetch | None:
         pointer, installed, selector = self.pointer, self.installed, self.selector
         if pointer is None or pointer.version < self.minimum_version:
@@ -149,6 +169,7 @@ class ModelPlanner:
             return Fetch(files.get(target, files[STABLE]), False)
         needed = [STABLE] if selector.stable_cameras else []
         needed += selector.trial.variants if selector.trial else ()
+        needed += [self.turn.variant] if self.turn and self.turn.variant in files else []
         missing = (key for key in needed if key != variant and key not in self.candidates)
         return next((Fetch(files[key], True) for key in missing if is_selected), None)
 

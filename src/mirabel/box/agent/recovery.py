@@ -1,7 +1,8 @@
 """The update that the agent encodes itself, because the trainer is late.
 
 It holds the trainer's last finished step. A box with no drift whose trainer serving has starved
-also keeps its whole weight, even with no step, or quiet boxes would take that weight.
+also keeps its whole weight, even with no step, or quiet boxes would take that weight. The labels
+that no step trained on stay unused.
 """
 
 import numpy as np
@@ -18,7 +19,7 @@ from mirabel.learning.exchange.updates import TrainingRecord
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.training.unused_labels import UnusedLabels
+from mirabel.learning.training.unused_labels import UsedLabels
 
 # Below this share of the device, a trainer that is late has another fault.
 SERVING_FRACTION_MIN = 0.25
@@ -42,15 +43,12 @@ def recover_update(
     if snapshot is None and not keeps_weight:
         return None
     reader = VerifiedModelReader(model, memoryview(bytearray(8)).cast("q"), locks_memory=False)
-    model, weights = reader.read_model(get_model_path(config.data_dir, job.base))
+    base = snapshot.header.base if snapshot else job.base
+    model, weights = reader.read_model(get_model_path(config.data_dir, base))
     header, parameters = snapshot or _create_empty_snapshot(model, job)
-    keeps_weight &= not header.record.is_pooled  # its counts are the divisor of its step
-    if keeps_weight and (labels := _read_unused_labels(config, model, job, log_end)):
-        example_counts, wrong_counts = labels.count_by_task(len(labels))
-        record = replace(header.record, example_counts=example_counts, wrong_counts=wrong_counts)
-        used_labels = labels.compute_used_labels(len(labels))
-        header = replace(header, record=record, next_used_labels=used_labels)
-    if not (any(header.record.example_counts) or header.record.unlabelled_count):
+    if keeps_weight and not (header.record.is_pooled or header.record.is_late):
+        header = _add_arrivals(config, model, job, log_end, header)
+    if not (any(header.record.weight_counts) or header.record.unlabelled_count):
         return None
     return encode_snapshot(model, policy, weights, Snapshot(header, parameters))
 
@@ -69,21 +67,20 @@ def _create_empty_snapshot(model: Model, job: TrainingJob) -> Snapshot:
     return Snapshot(header, np.zeros(0, np.float32))
 
 
-def _read_unused_labels(
-    config: BoxConfig, model: Model, job: TrainingJob, log_end: LogPosition
-) -> UnusedLabels:
-    """The labels of other conditions are deferred, as in the trainer."""
-    labels, focus = UnusedLabels(model.task_count), job.focus
-    labels.use_labels(job.used_labels)
-    start = job.used_labels.get_first_unused_position()
+def _add_arrivals(
+    config: BoxConfig, model: Model, job: TrainingJob, log_end: LogPosition, header: SnapshotHeader
+) -> SnapshotHeader:
+    """Give the update the weight of the stable model's labels since the last counted one."""
+    counts, unused = np.zeros(model.task_count, int), [np.zeros(0, np.int64)]
+    used, start = header.next_used_labels, job.used_labels.get_first_unused_position()
+    end = used.position
     for examples, positions in read_labels_again(config.data_dir, log_end, job.base.version, start):
-        is_unused = job.used_labels.find_unused(positions)
-        is_unused &= model.can_train(examples.labels, examples.task_indices)
-        examples, positions = examples.select_rows(is_unused), positions[is_unused]
-        # No step may have trained on the labels that waited, so they keep waiting.
-        is_counted = (positions > job.used_labels.position) & (examples.variants == STABLE)
-        is_counted &= focus.label_filter.select_rows(examples)
-        for rows, is_deferred in ((is_counted, False), (~is_counted, True)):
-            if rows.any():
-                labels.add_labels(examples.select_rows(rows), positions[rows], 0.0, is_deferred)
-    return labels
+        rows = model.can_train(examples.labels, examples.task_indices)
+        unused.append(positions[rows & used.find_unused(positions)])
+        rows &= (positions > job.used_labels.position) & (examples.variants == STABLE)
+        rows[rows] = job.focus.label_filter.select_rows(examples.select_rows(rows))
+        counts += np.bincount(examples.task_indices[rows], minlength=model.task_count)
+        end = int(positions[rows].max(initial=end))
+    record = replace(header.record, arrival_counts=tuple(counts.tolist()))
+    used = UsedLabels.create(end, np.concatenate(unused))
+    return replace(header, record=record, next_used_labels=used)

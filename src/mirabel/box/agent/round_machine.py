@@ -12,9 +12,9 @@ A directive for a later round starts again at TRAINING. An update is durable bef
 is sent, so every retry, on any replica and after any restart, carries the same bytes. That copy
 is the only durable one: an accepted update is sent again if a directive shows that it was lost.
 
-A label is used up only by a counted update. `_record_counted` is that event, and nothing else moves
-`used_labels`. The next round's training waits for the verdict on the stored update, so no label
-is in two counted updates.
+A label is used up only by a counted update that trained on it. `_record_counted` is that event,
+and nothing else moves `used_labels`. The next round's training waits for the verdict on the stored
+update, so no label is in two counted updates.
 """
 
 import math
@@ -25,10 +25,18 @@ from typing import NamedTuple
 
 from mirabel.box.agent.invitation import Invitation
 from mirabel.box.agent.model_planner import ModelPlanner
+from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.label_turns import (
+    LabelTurn,
+    WaitingLabels,
+    get_onset_max_s,
+    has_recent_drift,
+    is_turn_round,
+)
 from mirabel.scheduling.cohorts import compute_group
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import (
@@ -148,6 +156,7 @@ class RoundMachine:
         self._planner = UploadPlanner(round_period_s)
         self.invitation = Invitation(round_period_s, draw_fraction)
         self._log_end_position = 0
+        self._turn_key: RoundKey | None = None  # whose turn has been reviewed
         self.used_labels = used_labels
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
         self._pending_used_labels = stored_used_labels
@@ -315,26 +324,51 @@ class RoundMachine:
             directive.guidance,
             self._get_stop_time_s(),
             self.used_labels,
+            self._get_turn(),
         )
 
+    def begin_turn_review(self, job: TrainingJob, now_s: float) -> bool:
+        """Return whether to pass the result of `find_waiting_labels` to `finish_turn_review`."""
+        focus, onset_max_s = job.focus, get_onset_max_s(now_s, self._round_period_s)
+        if self._turn_key == job.key or not is_turn_round(job.key.round):
+            return False
+        self._turn_key = job.key
+        may_wait = job.used_labels.exceptions or focus.label_filter.functions
+        return bool(may_wait or focus.clean_task_indices) and not has_recent_drift(
+            self._models.selector, onset_max_s
+        )
+
+    def finish_turn_review(self, key: RoundKey, labels: WaitingLabels | None, now_s: float) -> None:
+        if key == self.key and labels is not None:
+            onset_max_s = get_onset_max_s(now_s, self._round_period_s)
+            self._models.start_turn(labels, key.round, onset_max_s)
+
+    def _get_turn(self) -> tuple[LabelTurn, ModelFile] | None:
+        return None if self._is_early() else self._models.get_turn()
+
+    def _is_early(self) -> bool:
+        return self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
+
     def _has_labels(self, log_end_position: int) -> bool:
-        return log_end_position > self.used_labels.position and not self._models.is_on_canary
+        has_labels = log_end_position > self.used_labels.position or self._get_turn() is not None
+        return has_labels and not self._models.is_on_canary
 
     def _find_skip_reason(self) -> str | None:
         """Return why the box neither trains, announces nor uploads in this round, or `None`."""
         if not self.invitation.is_invited:
             return "not_invited"
-        duration_s = self._end_time_s - self._start_time_s
-        is_early = duration_s < EARLY_ROUND_FRACTION * self._round_period_s
         # It would cost bytes, and the gate would delay the commit that other boxes wait for.
-        return "early_round" if is_early and not self._models.selector.has_drift else None
+        return "early_round" if self._is_early() and not self._models.selector.has_drift else None
 
     def _review_invitation(self, directive: Directive, now_s: float) -> None:
         if self._phase is _Phase.TRAINING:
             selector, has_labels = self._models.selector, self._has_labels(self._log_end_position)
             focus = selector.get_focus()
             is_alarmed = focus.is_alarmed or (selector.has_drift and selector.variant == STABLE)
-            group = compute_group(selector.variant, is_alarmed, has_labels)
+            variant = selector.variant
+            if turn := self._get_turn():
+                variant, is_alarmed = turn[0].variant, turn[0].focus.is_alarmed
+            group = compute_group(variant, is_alarmed, has_labels)
             self.invitation.review_candidacy(
                 group if has_labels or focus.drifted_cameras else None,
                 has_labels,
@@ -361,7 +395,7 @@ class RoundMachine:
                 effects.append(QueryUpload(upload))
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
         self._checkpoint, self._recovery = None, _Recovery.UNTRIED
-        self._was_accepted = False
+        self._was_accepted, self._models.turn = False, None
         self.invitation.start_round(key.round)
         return effects
 
@@ -446,7 +480,9 @@ class RoundMachine:
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
         duration_s = max(self._end_time_s - self._start_time_s, 0.0)
         expected_bytes = 0 if directive.model.trains_scales else self._expected_update_bytes
-        gate_s = 0.0 if self._models.selector.has_drift else directive.guidance.stable_lead_s
+        turn = self._get_turn()
+        has_drift = turn[0].focus.variant_task_indices if turn else self._models.selector.has_drift
+        gate_s = 0.0 if has_drift else directive.guidance.stable_lead_s
         return self._planner.plan_upload(
             directive.upload_lead_s + gate_s,
             max(self._update_bytes, expected_bytes),

@@ -23,10 +23,9 @@ from mirabel.box.agent.round_machine import (
     UploadResult,
     is_verdict,
 )
-from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.label_log import LogPosition, pack_position, unpack_position
 from mirabel.box.storage.outbox import LabelRange, Outbox
 from mirabel.box.training.channel import TrainerChannel
-from mirabel.box.training.label_positions import pack_position, unpack_position
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey, TrainingJob
 from mirabel.common.allocator import release_free_memory
 from mirabel.common.backoff import generate_backoffs
@@ -154,7 +153,7 @@ class Uploader:
 
     async def _store_update(self, key: RoundKey, payload: Bytes, used_labels: UsedLabels) -> None:
         context = self._context
-        (start, earlier), (end, later) = self.machine.used_labels, used_labels
+        (start, earlier, _), (end, later, _) = self.machine.used_labels, used_labels
         labels = LabelRange(unpack_position(start), unpack_position(end), (earlier, later))
 
         def write_upload() -> Upload:
@@ -227,5 +226,8 @@ class Uploader:
             await asyncio.sleep(backoff_s)
         details = {"round": upload.round, "state": status.state, "reason": status.reason}
         logger.info("upload_verdict", extra=details)
+        previous = self.machine.used_labels
         self.perform_effects(self.machine.accept_status(upload, status))
+        if (used := self.machine.used_labels) != previous:
+            self._context.shared_state.record_dropped_labels("count", used.dropped_count)
         self._on_job_change()

@@ -24,6 +24,7 @@ from mirabel.box.storage.label_log import (
     pack_record,
 )
 from mirabel.box.storage.label_tokens import hash_id
+from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 
@@ -93,7 +94,13 @@ class LabelQueue:
         flushes = shared_state.list_label_flushes()
         segment_number_min = flushes[-1].end.segment_number if flushes else 1
         # While an append runs, only the thread uses these.
-        self._log = LabelLogWriter(config.data_dir, bytes_max, segment_number_min)
+        self._log = LabelLogWriter(
+            config.data_dir,
+            bytes_max,
+            segment_number_min,
+            Outbox(config.data_dir).read_used_labels,
+            lambda label_count: shared_state.record_dropped_labels("disk", label_count),
+        )
         self._failures = FailureLog("label_log_write")
         self._reader = LabelLogReader(config.data_dir)
         self._earlier_keys: dict[int, int] = {}  # with their segments' numbers

@@ -58,7 +58,9 @@ def generate_metrics(
         yield _format_header(name, description)
         yield _format_samples(name, "task", zip(task_names, counts, strict=False))
     switches = dict(zip(SWITCH_REASONS, state.switch_counts, strict=True))
+    dropped = {limit: count[0] for limit, count in state.dropped_label_counts.items()}
     for name, description, label, values in (
+        ("dropped_labels_total", "Accepted labels dropped before training.", "limit", dropped),
         ("refused_requests_total", "Requests refused at admission.", "reason", counters.refusals),
         ("late_requests_total", "Replies with 504 or after the deadline.", "cause", counters.late),
         ("labels_total", "Entries posted to /v1/labels.", "result", label_counts),

@@ -13,6 +13,7 @@ import os
 import re
 import struct
 import zlib
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
@@ -23,12 +24,15 @@ import safetensors.numpy
 
 from mirabel.common.files import remove_obsolete_file, sync_directory
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.unused_labels import UsedLabels
 
 FORMAT_VERSION = 3
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
 
+# The newest segments stay before older ones with unused labels: they detect repeated labels.
+_RECENT_SEGMENT_COUNT = 2
 _MERGED_BYTES_MAX = 4 << 20
 _MERGED_SPAN_MAX_S = 2.5
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
@@ -44,6 +48,7 @@ class LabelRecord(NamedTuple):
     wall_time_s: float
     examples: Examples
     keys: Sequence[int] = ()  # for each label, a hash of its id, task and inputs
+    round: int | None = None  # up to 0.4.0: that of the update that was to count it
 
 
 class LogPosition(NamedTuple):
@@ -52,6 +57,15 @@ class LogPosition(NamedTuple):
 
 
 LOG_POSITION_MAX = LogPosition(10**12, 0)
+_SEGMENT_BYTES_MAX = 1 << 36
+
+
+def pack_position(position: LogPosition) -> int:
+    return position.segment_number * _SEGMENT_BYTES_MAX + position.offset
+
+
+def unpack_position(position: int) -> LogPosition:
+    return LogPosition(*divmod(position, _SEGMENT_BYTES_MAX))
 
 
 def _get_directory(data_dir: Path) -> Path:
@@ -84,8 +98,20 @@ def find_log_end(data_dir: Path) -> LogPosition:
 
 
 class LabelLogWriter:
-    def __init__(self, data_dir: Path, bytes_max: int, segment_number_min: int = 1) -> None:
-        """Readers skip the segments below `segment_number_min`, even if those were deleted."""
+    def __init__(
+        self,
+        data_dir: Path,
+        bytes_max: int,
+        segment_number_min: int = 1,
+        read_used_labels: Callable[[], UsedLabels] | None = None,
+        record_dropped_labels: Callable[[int], None] | None = None,
+    ) -> None:
+        """Readers skip the segments below `segment_number_min`, even if those were deleted.
+
+        Segments with unused labels are evicted last. `record_dropped_labels` gets their number.
+        """
+        self._read_used_labels = read_used_labels or (lambda: UsedLabels((1 << 63) - 1))
+        self._record_dropped_labels = record_dropped_labels or (lambda _: None)
         self._directory = _get_directory(data_dir)
         self._segment_number_min = segment_number_min
         self._bytes_max = bytes_max
@@ -182,16 +208,35 @@ class LabelLogWriter:
         last_number = max(int(segments[-1].name) if segments else 0, self.end.segment_number)
         number = max(last_number + 1, self._segment_number_min)
         self._segment_bytes = max(self._bytes_max // SEGMENT_COUNT, record_bytes)
-        self._free_bytes = total_bytes = self._segment_bytes
-        # The newest segment always stays, so that numbers are never reused.
-        for count, path in enumerate(reversed(segments), start=1):
-            total_bytes += path.stat().st_size
-            if count > 1 and (total_bytes > self._bytes_max or count >= SEGMENT_COUNT_MAX):
-                remove_obsolete_file(path)
+        self._free_bytes = self._segment_bytes
+        self._evict_segments(segments)
         segment = (self._directory / f"{number:012d}").open("xb")
         status = os.fstat(segment.fileno())
         self._identity = (status.st_dev, status.st_ino)
         return segment
+
+    def _evict_segments(self, paths: Sequence[Path]) -> None:
+        """Make room for one more. The newest always stays, so that numbers are never reused."""
+        sizes, used = {path: path.stat().st_size for path in paths}, self._read_used_labels()
+        counts = Counter(unpack_position(x).segment_number for x in used.list_exceptions().tolist())
+
+        def is_needed(path: Path) -> bool:
+            end = pack_position(LogPosition(int(path.name), sizes[path]))
+            has_unused = end > used.position or counts[int(path.name)] > 0
+            return has_unused or path in paths[-_RECENT_SEGMENT_COUNT:]
+
+        for path in sorted(paths[:-1], key=is_needed):
+            total_bytes = self._segment_bytes + sum(sizes.values())
+            if total_bytes <= self._bytes_max and len(sizes) < SEGMENT_COUNT_MAX:
+                return
+            number, end = int(path.name), LogPosition(int(path.name), sizes.pop(path))
+            if pack_position(end) > used.position:
+                reader = LabelLogReader(self._directory.parent, number)
+                for record in reader.read_records(end):
+                    later_count = max(pack_position(reader.position) - used.position, 0)
+                    counts[number] += min(len(record.examples), later_count)
+            remove_obsolete_file(path)
+            self._record_dropped_labels(counts[number])
 
 
 class LabelLogReader:
@@ -325,7 +370,7 @@ def _decode_record(body: bytes) -> LabelRecord | None:
     if format_version == 1:
         arrays["is_wrong"] = arrays.pop("probabilities").argmax(axis=1) != arrays["labels"]
         arrays["variants"] = np.zeros(len(arrays["labels"]), np.int8)
-    arrays.pop("round", None)  # stored up to 0.4.0
+    round_number = int(arrays.pop("round")[0]) if "round" in arrays else None
     wall_time_s = arrays.pop("wall_time_s")[0]
     keys = arrays.pop("keys", np.empty(0, np.uint64)).tolist()
-    return LabelRecord(float(wall_time_s), Examples(**arrays), keys)
+    return LabelRecord(float(wall_time_s), Examples(**arrays), keys, round_number)

@@ -7,8 +7,10 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.label_log import LogPosition, pack_position
+from mirabel.box.storage.old_updates import find_counted_labels
 from mirabel.common.files import compute_digest, remove_obsolete_file, write_atomically
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.wire.client import Upload
 
 logger = logging.getLogger(__name__)
@@ -48,6 +50,7 @@ _decode_record = msgspec.msgpack.Decoder(_Record).decode
 
 class Outbox:
     def __init__(self, data_dir: Path) -> None:
+        self._data_dir = data_dir
         self._path = data_dir / "update"
         self._header_path = data_dir / "update_header"
         self._position_path = data_dir / "label_position.json"
@@ -62,7 +65,7 @@ class Outbox:
         """
         if (labels := self._labels) is None:
             try:
-                position = msgspec.json.decode(self._position_path.read_bytes(), type=LogPosition)
+                position = self._read_position()
             except (OSError, ValueError):
                 position = log_end
                 with contextlib.suppress(OSError):  # without the file, the next boot counts fewer
@@ -70,6 +73,15 @@ class Outbox:
             labels = LabelRange(position, position)
         # Positions start again if the log is deleted between two boots.
         return labels._replace(start=min(labels.start, log_end), end=min(labels.end, log_end))
+
+    def read_used_labels(self) -> UsedLabels:
+        """Return those that were used before the stored update, whose verdict may be unknown."""
+        self._labels = None
+        if (self.read_header() or self.read_upload()) and (labels := self._labels):
+            return UsedLabels(pack_position(labels.start), labels.exceptions[0])
+        with contextlib.suppress(OSError, ValueError):
+            return UsedLabels(pack_position(self._read_position()))
+        return UsedLabels()
 
     def write_upload(self, upload: Upload, labels: LabelRange | None = None) -> None:
         record = _Record(
@@ -105,6 +117,9 @@ class Outbox:
         """Return the latest update without its payload, which suffices to ask for its verdict."""
         return self._read_file(self._header_path)
 
+    def _read_position(self) -> LogPosition:
+        return msgspec.json.decode(self._position_path.read_bytes(), type=LogPosition)
+
     def _read_file(self, path: Path) -> Upload | None:
         try:
             record = _decode_record(path.read_bytes())
@@ -117,8 +132,11 @@ class Outbox:
         except (OSError, ValueError) as error:
             logger.error("update_file_corrupt", extra={"path": path, "error": str(error)})
             return None
-        if end := record.label_log_end:
-            self._labels = LabelRange(record.label_log_start or end, end, record.label_exceptions)
-        return Upload(
+        upload = Upload(
             record.round, record.box_id, record.base_version, record.digest, record.payload
         )
+        if (end := record.label_log_end) and record.label_log_start:
+            self._labels = LabelRange(record.label_log_start, end, record.label_exceptions)
+        elif end:
+            self._labels = LabelRange(*find_counted_labels(self._data_dir, upload, end))
+        return upload

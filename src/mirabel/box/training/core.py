@@ -25,6 +25,7 @@ from mirabel.learning.policy.policies import Policy
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.training.learner import Step, encode_delta
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.label_turns import LabelTurn
 from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import AnyStep, LogReader, TrialStep, VariantLearner
 from mirabel.scheduling.demand import TaskGuidance
@@ -60,6 +61,7 @@ class TrainerCore:
         self._learner: VariantLearner | None = None
         # The learner's round, base and used labels.
         self._started: tuple[int, ModelFile, UsedLabels] | None = None
+        self._turn: tuple[LabelTurn, VariantLearner] | None = None  # it trains in its place
         self._step: AnyStep | None = None
         self._is_checkpoint_sent = False
         self._finished_trial: Trial | None = None
@@ -86,6 +88,8 @@ class TrainerCore:
         if self._learner is not None and self._model is not None:
             self._learner.set_guidance(resize_guidance(job.guidance, self._model.task_count))
             self._learner.set_focus(job.focus)
+        if self._turn is not None and job.turn is None:
+            self._replace_turn(None)
         self.job = job
         return self._learner is not previous_learner
 
@@ -100,8 +104,18 @@ class TrainerCore:
         self, read_log: LogReader, get_log_start: Callable[[], int], now_s: float
     ) -> None:
         """Call this after each job's `add_labels`."""
-        if self._learner is not None and self.job is not None:
-            self._learner.restore_labels(read_log, get_log_start, now_s)
+        if self._learner is None or (job := self.job) is None:
+            return
+        self._learner.restore_labels(read_log, get_log_start, now_s)
+        if job.turn is not None and (self._turn is None or self._turn[0] != job.turn[0]):
+            turn, base = job.turn
+            with contextlib.suppress(OSError):  # the next job tries again
+                model, weights = self._load_model_file(base)
+                learner = self._create_learner(model)
+                learner.start_round(weights, base.version, base.variant, job.used_labels)
+                learner.set_guidance(resize_guidance(job.guidance, model.task_count))
+                learner.load_turn(turn, read_log, now_s)
+                self._replace_turn((turn, learner))
 
     def add_frames(self, frames: Array) -> None:
         """Take the unlabelled frames of the job's `focus.drifted_cameras`, oldest first."""
@@ -110,7 +124,7 @@ class TrainerCore:
 
     def run_next_step(self, now_s: float) -> Progress:
         """Do at most one unit of work."""
-        job, learner = self.job, self._learner
+        job, learner = self.job, self._get_training_learner()
         if job is None or learner is None:
             self._stop_training()
             return Progress(math.inf)
@@ -128,12 +142,13 @@ class TrainerCore:
 
     def get_snapshot(self) -> Snapshot | None:
         """Return the state after the last step. The next step changes its parameters."""
-        job, learner = self.job, self._learner
+        job, learner = self.job, self._get_training_learner()
         if job is None or learner is None or (progress := learner.get_progress()) is None:
             return None
         record, next_used_labels, parameters = progress
+        base = job.training_base if self._turn else job.base
         header = SnapshotHeader(
-            job.key, job.base, job.focus.is_alarmed, job.used_labels, next_used_labels, record
+            job.key, base, job.focus.is_alarmed, job.used_labels, next_used_labels, record
         )
         return Snapshot(header, parameters)
 
@@ -141,16 +156,27 @@ class TrainerCore:
         """Return new heads for the server, if any. Call this after `run_next_step`."""
         return None if self._learner is None else self._learner.take_adapted_heads()
 
+    def _get_training_learner(self) -> VariantLearner | None:
+        return self._turn[1] if self._turn else self._learner
+
+    def _replace_turn(self, turn: tuple[LabelTurn, VariantLearner] | None) -> None:
+        self._stop_training()
+        self._turn, self._is_checkpoint_sent = turn, False
+
     def _get_checkpoint_time_s(self, job: TrainingJob, learner: VariantLearner) -> float:
         if job.stop_time_s is None or self._is_checkpoint_sent:
             return math.inf
         return job.stop_time_s + (ALIGNMENT_TIMEOUT_S if learner.is_awaiting_alignment else 0)
 
-    def _plan_trial(self, job: TrainingJob, learner: VariantLearner) -> TrialStep | None:
-        if job.trial is not None and job.trial != self._finished_trial:
+    def _plan_trial(self, job: TrainingJob) -> TrialStep | None:
+        if (
+            self._learner is not None
+            and job.trial is not None
+            and job.trial != self._finished_trial
+        ):
             with contextlib.suppress(OSError):
                 weights = {file.variant: self._load_model_file(file)[1] for file in job.candidates}
-                return learner.plan_trial(job.trial, weights)
+                return self._learner.plan_trial(job.trial, weights)
         return None
 
     def _advance_step(
@@ -159,7 +185,7 @@ class TrainerCore:
         """`limit_s` is infinite once the round takes no more training."""
         if self._step is None:
             has_training = limit_s < math.inf
-            self._step = self._plan_trial(job, learner) or learner.plan_step(now_s, has_training)
+            self._step = self._plan_trial(job) or learner.plan_step(now_s, has_training)
             if self._step is None:
                 self._device.stop_training()
                 return Progress(limit_s)
@@ -179,10 +205,9 @@ class TrainerCore:
         model, weights = self._load_model_file(job.base)
         if self._learner is None or model is not self._model:
             self._model, self._learner = model, self._create_learner(model)
-        self._stop_training()
+        self._replace_turn(None)
         self._learner.start_round(weights, job.base.version, job.base.variant, job.used_labels)
         self._started = (job.key.round, job.base, job.used_labels)
-        self._is_checkpoint_sent = False
 
     def _build_checkpoint(self, job: TrainingJob, learner: VariantLearner) -> Checkpoint:
         if isinstance(self._step, Step):

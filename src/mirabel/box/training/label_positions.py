@@ -8,20 +8,17 @@ from pathlib import Path
 
 import numpy as np
 
-from mirabel.box.storage.label_log import LabelLogReader, LabelRecord, LogPosition, merge_records
+from mirabel.box.storage.label_log import (
+    LabelLogReader,
+    LabelRecord,
+    LogPosition,
+    merge_records,
+    pack_position,
+    unpack_position,
+)
 from mirabel.box.storage.task_history import TaskHistory, read_task_history
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
-
-_SEGMENT_BYTES_MAX = 1 << 36
-
-
-def pack_position(position: LogPosition) -> int:
-    return position.segment_number * _SEGMENT_BYTES_MAX + position.offset
-
-
-def unpack_position(position: int) -> LogPosition:
-    return LogPosition(*divmod(position, _SEGMENT_BYTES_MAX))
 
 
 def read_labels(

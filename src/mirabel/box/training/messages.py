@@ -9,6 +9,7 @@ from mirabel.common.files import Bytes
 from mirabel.learning.exchange.updates import TrainingRecord
 from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.label_turns import LabelTurn
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial, TrialResult
 from mirabel.scheduling.demand import TaskGuidance
@@ -28,6 +29,11 @@ class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     guidance: TaskGuidance
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
     used_labels: UsedLabels = UsedLabels()  # by the counted updates
+    turn: tuple[LabelTurn, ModelFile] | None = None  # with its base; it replaces `base`'s training
+
+    @property
+    def training_base(self) -> ModelFile:
+        return self.turn[1] if self.turn else self.base
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -54,7 +60,8 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
 
     def is_valid_for(self, job: TrainingJob) -> bool:
         """Steps from before an alarm would count in the model that the box should leave."""
-        is_same = (self.key, self.base, self.used_labels) == (job.key, job.base, job.used_labels)
+        expected = (job.key, job.training_base, job.used_labels)
+        is_same = (self.key, self.base, self.used_labels) == expected
         return is_same and (self.is_alarmed or not job.focus.is_alarmed)
 
 

@@ -15,13 +15,18 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader, find_log_start
+from mirabel.box.storage.label_log import (
+    LOG_POSITION_MAX,
+    LabelLogReader,
+    find_log_start,
+    pack_position,
+)
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
-from mirabel.box.training.label_positions import pack_position, read_labels, read_labels_again
+from mirabel.box.training.label_positions import read_labels, read_labels_again
 from mirabel.box.training.messages import TrainingJob
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.allocator import release_free_memory

@@ -52,6 +52,7 @@ from mirabel.learning.exchange.updates import (
     inspect_update,
 )
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.label_turns import find_waiting_labels
 from mirabel.learning.variants.late_labels import describe_unused_labels
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.trials import TrialResult
@@ -281,6 +282,12 @@ class SimulatedBox:
             start = job.used_labels.get_first_unused_position()
             rows = describe_unused_labels(self._trainer.read_log(start), job.used_labels)
             self._selector.observe_unused_labels(rows, job.key.round, now_s)
+            self._review_choice(now_s)
+        if (job := self._machine.get_job()) and self._machine.begin_turn_review(job, now_s):
+            log = self._trainer.read_log(job.used_labels.get_first_unused_position())
+            trains_scales = self._context.model.trains_scales
+            waiting = find_waiting_labels(log, job.used_labels, job.focus, trains_scales)
+            self._machine.finish_turn_review(job.key, waiting, now_s)
             self._review_choice(now_s)
         self._trainer.accept_job(self._machine.get_job(), now_s)
 

@@ -104,7 +104,7 @@ class SimulatedTrainer:
         snapshot, context = self._core.get_snapshot(), self._context
         if snapshot is None or not snapshot.header.is_valid_for(job):
             return None
-        weights = self._versions.weights[job.base.digest]
+        weights = self._versions.weights[snapshot.header.base.digest]
         return encode_snapshot(context.model, context.policy, weights, snapshot)
 
     def take_adapted_heads(self) -> AdaptedHeads | None:

@@ -52,7 +52,7 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
 
 
 def _compute_own_score(policy: Policy, record: TrainingRecord) -> float:
-    counts = np.array(record.example_counts, float)
+    counts = np.array(record.weight_counts, float)
     if policy.aggregation.weighting == "examples":
         return float(counts.sum())
     # Labels over their fraction are the requests that the box answered.
@@ -61,7 +61,7 @@ def _compute_own_score(policy: Policy, record: TrainingRecord) -> float:
         scores /= np.maximum(record.label_fractions, _LABEL_FRACTION_MIN)
     if not policy.variants.enabled:
         # One model for all: favour the boxes that see a drift over those that cannot improve.
-        error_rates = np.minimum(record.wrong_counts / np.maximum(counts, 1), 1)
+        error_rates = np.minimum(record.wrong_counts / np.maximum(record.example_counts, 1), 1)
         scores *= error_rates**2 + _LABEL_SCORE_MIN
     elif record.variant != STABLE or record.is_novel:
         # A box with few steps has a short update, which would dilute those of the faster boxes

@@ -43,7 +43,7 @@ class InvalidUpdateError(Exception):
 class TrainingRecord(Message, frozen=True, array_like=True):
     """What a box claims about its round. Tuples have one element per task."""
 
-    example_counts: tuple[Count, ...]
+    example_counts: tuple[Count, ...]  # of the labels that the update has trained on and uses up
     wrong_counts: tuple[Count, ...]
     task_weights: tuple[Fraction, ...]  # the mean of the fleet's weights over the box's steps
     step_count: Count
@@ -60,6 +60,13 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     is_late: bool = False  # its labels are for a drift that has ended on this box
     invitation_probability: Probability = 1  # see `scheduling.cohorts`; an integer takes one byte
     is_pooled: bool = False  # see `learning.training.pooled_steps`
+    # Of the labels since the last counted update, if the box lacked compute to train on them all.
+    arrival_counts: tuple[Count, ...] = ()
+
+    @property
+    def weight_counts(self) -> tuple[int, ...]:
+        """The labels that stand for the box's requests, and so set its weight."""
+        return tuple(map(max, self.example_counts, self.arrival_counts)) or self.example_counts
 
     @property
     def is_novel(self) -> bool:
@@ -179,7 +186,12 @@ def _separate_statistics(model: Model, delta: FloatArray) -> tuple[FloatArray, f
 
 
 def _encode_header(header: _Header) -> bytes:
-    content = msgspec.msgpack.encode(header)
+    return _pack_header(msgspec.structs.astuple(header.record), header.quantized)
+
+
+def _pack_header(values: tuple[object, ...], is_quantized: bool) -> bytes:
+    values = values[:-1] if values[-1] == () else values  # so that most headers fit in one block
+    content = msgspec.msgpack.encode((values, is_quantized))
     prefix = _PREFIX.pack(_MAGIC, len(content)) + content
     return prefix + bytes(-len(prefix) % _ALIGNMENT)
 
@@ -206,5 +218,6 @@ def _check_record(model: Model, record: TrainingRecord) -> None:
     for name in ("example_counts", "wrong_counts", "task_weights"):
         if (length := len(getattr(record, name))) != model.task_count:
             raise ValueError(f"{name} has {length} elements, expected {model.task_count}")
-    if (length := len(record.drift_scores)) not in (0, model.task_count):
-        raise ValueError(f"drift_scores has {length} elements, expected 0 or {model.task_count}")
+    for name in ("drift_scores", "arrival_counts"):
+        if (length := len(getattr(record, name))) not in (0, model.task_count):
+            raise ValueError(f"{name} has {length} elements, expected 0 or {model.task_count}")

@@ -1,6 +1,6 @@
 """Local training on one box. The caller owns the clock and charges each step's units."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -47,7 +47,8 @@ class Step:
     units: float
     batch: Batch
     kind: StepKind = "labels"
-    sequences: tuple[int, int] = (0, 0)  # a pooled step has the labels after one, up to the other
+    sequences: tuple[int, int] = (0, 0)  # it was drawn from the labels after one, up to the other
+    positions: Array = field(default_factory=lambda: np.zeros(0, np.int64))  # of its labels
 
 
 class Progress(NamedTuple):
@@ -85,7 +86,8 @@ class _Round:
 class LocalLearner:
     """Turns examples and idle compute into one update per round. Deterministic for a seed.
 
-    Every round trains on a label and counts it, until `start_round` is told that it is used up.
+    An update uses up the labels that its steps drew, or all in the store once their epochs have
+    run. Every round trains on a label, until `start_round` is told that it is used up.
     """
 
     def __init__(self, model: Model, policy: Policy, costs: ComputeCosts, seed: int) -> None:
@@ -103,6 +105,7 @@ class LocalLearner:
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
         self.labels = UnusedLabels(model.task_count)
+        self.overflow_count = 0  # of the rounds that deferred labels which the store had replaced
         self._has_drift_epochs = False
         self._aligner = Aligner(model) if model.trains_scales and self._settings.enabled else None
         self._is_stable = True  # whether the base is the stable model
@@ -194,6 +197,8 @@ class LocalLearner:
         if used_labels is None:
             used_labels = labels.compute_used_labels(self._count_update_labels())
         labels.use_labels(used_labels)
+        labels.clear_marks()
+        self.overflow_count += labels.defer_absent_labels(self._store.get_positions())
         self._store.use_labels(used_labels)
         self._round = None  # frees two copies of the model before the next are made
         self._optimizer.start_round()
@@ -263,7 +268,7 @@ class LocalLearner:
             self._model, costs, len(batch.inputs), self._uncharged_operations
         )
         self._uncharged_operations.total = 0.0
-        return Step(units, batch)
+        return Step(units, batch, "labels", (0, self.labels.sequence), self._store.drawn_positions)
 
     def plan_alignment(self, now_s: float) -> Step | None:
         """A new drift is aligned first. Then labels overrule that: on this box, or in the base."""
@@ -310,6 +315,9 @@ class LocalLearner:
         self._round.spent_credit += credit
         self._round.task_weight_sums += self._task_weights
         self._round.end_sequence = self.labels.sequence
+        is_complete = self._sample_credit < self._settings.batch_size
+        positions = self._store.get_positions() if is_complete else step.positions
+        self.labels.mark_trained(positions, step.sequences[1])
 
     def get_progress(self) -> Progress | None:
         """Return `None` if no label and no unlabelled frame counts."""
@@ -317,7 +325,11 @@ class LocalLearner:
         if state is None or not (label_count or state.estimate):
             return None
         step_count = state.trajectory.step_count
-        example_counts, wrong_counts = self.labels.count_by_task(label_count)
+        example_counts, wrong_counts = self.labels.count_by_task(label_count, is_trained=True)
+        arrival_counts = self.labels.count_arrivals(label_count)
+        if not (any(example_counts) or any(arrival_counts) or state.estimate):
+            return None
+        has_untrained = any(np.greater(arrival_counts, example_counts))
         weights = state.task_weight_sums / step_count if step_count else self._task_weights
         _, frame_count, pass_count = state.estimate or (None, 0, 0)
         record = TrainingRecord(
@@ -328,6 +340,7 @@ class LocalLearner:
             state.base_version,
             unlabelled_count=frame_count,
             is_pooled=state.pooled_steps is not None,
+            arrival_counts=arrival_counts if has_untrained else (),
         )
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
@@ -351,6 +364,7 @@ class LocalLearner:
 
     def _restart_steps(self, state: _Round) -> None:
         self._optimizer.start_round()
+        self.labels.clear_marks()
         state.restart_steps({})
         state.scale_gradients = None
 
@@ -389,12 +403,15 @@ class LocalLearner:
             return None
         start = state.end_sequence if state.pooled_steps else 0
         positions, sequences = self.labels.list_labels(start)
+        if start == 0 and self._is_one_scene(state, positions):
+            return None
         frames = self._store.read_frames(positions, STEP_FRAME_COUNT, self._task_priorities)
-        if frames is None or (start == 0 and self._is_one_scene(state, positions)):
+        if frames is None:
             return None
         batch, index = frames
         units = compute_step_units(self._model, self._costs, len(batch.inputs), OperationCounter())
-        return Step(units, batch, "pooled", (start, int(sequences[index])))
+        end = int(sequences[index])
+        return Step(units, batch, "pooled", (start, end), self._store.drawn_positions)
 
     def _is_one_scene(self, state: _Round, positions: Array) -> bool:
         """Whether several requests have labels, and all show a covered lens or a frozen frame."""
@@ -414,13 +431,15 @@ class LocalLearner:
         with np.errstate(all="ignore"):
             steps.add_batch(step.batch)
         state.pooled_steps, state.end_sequence = steps, end
-        delta = steps.compute_delta(self.labels.count_labels(end))
+        self.labels.mark_trained(step.positions, end)
+        counts, _ = self.labels.count_by_task(len(self.labels), is_trained=True)
+        delta = steps.compute_delta(sum(counts))
         trajectory.vector[:] = model.flatten_parameters(trajectory.base_weights) + delta
         trajectory.record_step()
         state.task_weight_sums += self._task_weights
 
     def _count_update_labels(self) -> int:
-        """Return how many of the oldest unused labels this round's update counts."""
+        """Return how many of the oldest unused labels this round's update has the weight of."""
         state = self._round
         if state is None or not (state.trajectory.step_count or state.lacks_compute):
             return 0
@@ -445,6 +464,7 @@ class LocalLearner:
             return 0.0
         trajectory, counter = state.trajectory, self._uncharged_operations
         others = self._store.read_other_inputs(slots, task_index)
+        self.labels.clear_marks()
         state.restart_steps(
             compute_recentering(model, trajectory.base_weights, change, others, counter)
         )

@@ -74,10 +74,15 @@ class ExampleStore:
         self._positions = np.zeros(self._ring_capacity, np.int64)  # as in `UnusedLabels`
         self._is_unused = np.zeros(self._ring_capacity, np.bool)
         self._used_labels = UsedLabels()
+        self.drawn_positions: Array = np.zeros(0, np.int64)  # of the last batch's labels
 
     @property
     def ring_capacity(self) -> int:
         return self._ring_capacity
+
+    def get_positions(self) -> Array:
+        """Return the positions of the labels that the ring has not replaced."""
+        return self._positions
 
     def use_labels(self, used_labels: UsedLabels) -> None:
         self._used_labels, self._is_unused = used_labels, used_labels.find_unused(self._positions)
@@ -171,6 +176,7 @@ class ExampleStore:
         count = max(self._settings.batch_size - len(replay_slots) - len(old_slots), 1)
         slots = self._draw_recent_slots(recent_slots, task_priorities, count)
         slots = np.concatenate([old_slots, slots, replay_slots])
+        self._record_draw(slots)
         inputs, task_indices = self._read_inputs(slots), self._task_indices[slots]
         if count := len(old_slots):
             inputs[:count] = self._restylers[task_indices[0]].restyle_inputs(inputs[:count])
@@ -197,7 +203,7 @@ class ExampleStore:
             recent_slots = np.concatenate([recent_slots, history_slots])
         replay_slots = self._draw_replay_slots(batch_size, now_s)
         slots = np.concatenate([recent_slots, replay_slots])
-        _, first_indices, frames = np.unique(
+        keys, first_indices, frames = np.unique(
             self._frame_keys[slots], return_index=True, return_inverse=True
         )
         labels = np.full((self._task_count, len(first_indices)), NO_LABEL)
@@ -212,6 +218,7 @@ class ExampleStore:
         count = batch_size - len(replayed)
         sample = draw_strata(self._tasks, labels[:, recent], weights, count, self._generator)
         frames = np.concatenate([recent[sample], replayed])
+        self._record_draw(slots[np.isin(self._frame_keys[slots], keys[frames])])
         task_indices, rows = np.nonzero(labels[:, frames] >= 0)
         inputs = self._read_inputs(slots[first_indices[frames]])
         loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()
@@ -232,10 +239,14 @@ class ExampleStore:
         rows = is_first.cumsum() - 1
         count = int(rows.searchsorted(frame_count_max))
         inputs, slots = self._read_inputs(slots[is_first][:frame_count_max]), slots[:count]
+        self._record_draw(slots)
         task_indices = self._task_indices[slots].astype(np.intp)
         loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()
         batch = Batch(inputs, task_indices, self._labels[slots], rows[:count], loss_weights)
         return batch, int(indices[count - 1])
+
+    def _record_draw(self, slots: Array) -> None:
+        self.drawn_positions = self._positions[slots[slots < self._ring_capacity]]
 
     def _find_recent_ring_rows(self, now_s: float) -> Array:
         times_s = self._times_s[: self._ring_capacity]

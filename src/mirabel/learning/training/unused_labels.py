@@ -1,4 +1,4 @@
-"""The labels that no counted update has used up. They are the weight of a box's next update.
+"""The labels that no counted update has trained on.
 
 A label's position is an integer that increases with its arrival. A label is deferred while the box
 trains a model for other conditions than its frame's. It is then in no update, and stays unused.
@@ -14,8 +14,8 @@ from mirabel.learning.model.examples import Examples
 
 # Bounds the memory during a long outage or freeze. Older labels are dropped.
 _LABEL_COUNT_MAX = 1 << 18
-# Bounds a `UsedLabels` to about 30 kB. The label log usually evicts a deferred label sooner.
-_DEFERRED_COUNT_MAX = 1 << 13
+# Bounds a `UsedLabels` to about 30 kB. The default label log holds no more.
+_EXCEPTION_COUNT_MAX = 1 << 13
 _DTYPE = np.dtype(
     [
         ("position", np.int64),
@@ -24,6 +24,7 @@ _DTYPE = np.dtype(
         ("task_index", np.int16),
         ("variant", np.int8),  # that answered
         ("is_wrong", np.bool),
+        ("is_trained", np.bool),  # by this round's steps
     ]
 )
 
@@ -33,12 +34,14 @@ class UsedLabels(NamedTuple):
 
     position: int = 0
     exceptions: bytes = b""  # the compressed differences between their positions
+    dropped_count: int = 0  # of the oldest unused labels, which `create` had no room for
 
     @classmethod
     def create(cls, position: int, unused_positions: Array) -> Self:
-        positions = np.sort(unused_positions[unused_positions <= position])[-_DEFERRED_COUNT_MAX:]
-        differences = np.diff(positions, prepend=0).astype("<i8").tobytes()
-        return cls(position, differences and zlib.compress(differences, 1))
+        positions = np.sort(unused_positions[unused_positions <= position])
+        dropped_count = max(len(positions) - _EXCEPTION_COUNT_MAX, 0)
+        differences = np.diff(positions[dropped_count:], prepend=0).astype("<i8").tobytes()
+        return cls(position, differences and zlib.compress(differences, 1), dropped_count)
 
     def list_exceptions(self) -> Array:
         """If `exceptions` is corrupt, there are none, so that no label counts twice."""
@@ -103,6 +106,20 @@ class UnusedLabels:
         self._add_deferred_rows(self._rows[is_deferred])
         self._rows = self._rows[~is_deferred]
 
+    def defer_absent_labels(self, stored_positions: Array) -> bool:
+        """Defer the labels that the store has replaced, and return whether there were any."""
+        is_stored = np.isin(self._rows["position"], stored_positions)
+        self._add_deferred_rows(self._rows[~is_stored])
+        self._rows = self._rows[is_stored]
+        return not is_stored.all()
+
+    def mark_trained(self, positions: Array, sequence_max: int) -> None:
+        rows = self._rows[: self.count_labels(sequence_max)]
+        rows["is_trained"] |= np.isin(rows["position"], positions, kind="sort")
+
+    def clear_marks(self) -> None:
+        self._rows["is_trained"] = False
+
     def drop_evicted_labels(self, log_start_position: int) -> None:
         self.deferred = self.deferred[self.deferred["position"] >= log_start_position]
 
@@ -120,26 +137,37 @@ class UnusedLabels:
         return rows["position"], rows["sequence"]
 
     def compute_used_labels(self, label_count: int) -> UsedLabels:
-        """Return `used` as it would be once the first `label_count` labels are used up."""
+        """Return `used` after an update that counts the first `label_count` labels.
+
+        Those that it has not trained on stay unused.
+        """
         if label_count == 0:
             return self.used
-        positions = self._rows["position"]
+        positions, is_unused = self._rows["position"], ~self._rows["is_trained"]
+        is_unused[label_count:] = True
         position = max(int(positions[:label_count].max()), self.used.position)
-        unused_positions = np.concatenate([positions[label_count:], self.deferred["position"]])
+        unused_positions = np.concatenate([positions[is_unused], self.deferred["position"]])
         return UsedLabels.create(position, unused_positions)
 
-    def count_by_task(self, label_count: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
-        """Return the `example_counts` and `wrong_counts` of the first `label_count` labels."""
+    def count_by_task(
+        self, label_count: int, is_trained: bool = False
+    ) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Count the first `label_count` labels, or their trained ones, and their wrong answers."""
         rows = self._rows[:label_count]
-        task_indices = rows["task_index"]
-        return (
-            tuple(np.bincount(task_indices, minlength=self._task_count).tolist()),
-            tuple(np.bincount(task_indices[rows["is_wrong"]], minlength=self._task_count).tolist()),
-        )
+        rows = rows[rows["is_trained"]] if is_trained else rows
+        return self._count_rows(rows), self._count_rows(rows[rows["is_wrong"]])
+
+    def count_arrivals(self, label_count: int) -> tuple[int, ...]:
+        """Count those of the first `label_count` labels that no counted update has passed."""
+        rows = self._rows[:label_count]
+        return self._count_rows(rows[rows["position"] > self.used.position])
+
+    def _count_rows(self, rows: Array) -> tuple[int, ...]:
+        return tuple(np.bincount(rows["task_index"], minlength=self._task_count).tolist())
 
     def _add_deferred_rows(self, rows: Array) -> None:
         rows = np.concatenate([self.deferred, rows])
         rows = rows[self.used.find_unused(rows["position"])]
         # A counted update has passed these, so they precede every onset, even a forgotten one.
         rows["time_s"][rows["position"] <= self.used.position] = -np.inf
-        self.deferred = rows[rows["position"].argsort(kind="stable")][-_DEFERRED_COUNT_MAX:]
+        self.deferred = rows[rows["position"].argsort(kind="stable")][-_LABEL_COUNT_MAX:]

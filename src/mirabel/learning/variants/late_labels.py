@@ -53,6 +53,15 @@ class LateDrift(NamedTuple):
     task_indices: frozenset[int]
     row_count: int
 
+    def find_variant(self, space: SignatureSpace, positions: Mapping[int, Array]) -> int:
+        """Return the variant that its labels are for, or `STABLE` if they have to found one."""
+        own, noise = space.locate_statistics(self.statistics), SCENE_DISTANCE**2 / self.row_count
+        matches = [key for key, item in positions.items() if is_same_drift(own, item, noise)]
+        return min(matches, key=lambda key: measure_distance(own, positions[key]), default=STABLE)
+
+    def is_large(self, label_count: float) -> bool:
+        return self.row_count >= min(_START_FRACTION * label_count, _START_ROW_COUNT)
+
 
 class LabelFilter(NamedTuple):
     """Keeps labels out of a model that is for other conditions than their frames'."""
@@ -125,7 +134,7 @@ class LateLabels:
         now_s: float,
     ) -> Array:
         """Mark the late rows. `present` has the cameras' positions, and `known` the variants'."""
-        is_late = _find_late_rows(_locate_rows(space, rows), present, known)
+        is_late = find_late_rows(locate_rows(space, rows), present, known)
         self.count_labels(int(is_late.sum()), len(is_late), now_s)
         if is_late.any() and self._late_count >= _START_FRACTION * self._label_count:
             rows, self._changed_at_s = _select_rows(rows, is_late), now_s
@@ -133,7 +142,7 @@ class LateLabels:
                 _select_rows(_join_rows([earlier, rows]), slice(-_ROW_COUNT_MAX, None))
                 for earlier in (self._rows, self._new_rows)
             )
-            drifts = _group_rows(space, self._rows)
+            drifts = group_rows(space, self._rows)
             same = (item for item in drifts if _is_same_group(space, item, self.current))
             self._set_drifts(space, drifts, next(same, drifts[0] if drifts else None))
         return is_late
@@ -163,29 +172,22 @@ class LateLabels:
         self.count_labels(0, 0, now_s)
         label_count, has_others = len(rows.task_indices), False
         if label_count:
-            is_late = _find_late_rows(_locate_rows(space, rows), present, known)
+            is_late = find_late_rows(locate_rows(space, rows), present, known)
             rows, has_others = _select_rows(rows, is_late), not is_late.all()
         if len(rows.task_indices) != self._reviewed_row_count:
             self._reviewed_row_count, self._changed_at_s = len(rows.task_indices), now_s
         rows = _join_rows([rows, self._new_rows])
-        drifts = _group_rows(space, rows)
-        row_count_min = _START_FRACTION * max(self._label_count, label_count)
-        due = [item for item in drifts if item.row_count >= min(row_count_min, _START_ROW_COUNT)]
+        drifts = group_rows(space, rows)
+        due = [item for item in drifts if item.is_large(max(self._label_count, label_count))]
         self._rows = _select_rows(rows, slice(None if due else 0))
         is_active = now_s < self._changed_at_s + _TIMEOUT_S and not (
             has_others and round_number % 2
         )
-        current = _choose_drift(space, due, round_number) if due and is_active else None
+        current = choose_drift(space, due, round_number) if due and is_active else None
         self._set_drifts(space, drifts if due else [], current)
 
     def find_variant(self, space: SignatureSpace, positions: Mapping[int, Array]) -> int:
-        """Return the variant that the labels are for, or `STABLE` if they have to found one."""
-        if self.current is None:
-            return STABLE
-        own = space.locate_statistics(self.current.statistics)
-        noise = SCENE_DISTANCE**2 / self.current.row_count
-        matches = [key for key, item in positions.items() if is_same_drift(own, item, noise)]
-        return min(matches, key=lambda key: measure_distance(own, positions[key]), default=STABLE)
+        return STABLE if self.current is None else self.current.find_variant(space, positions)
 
     def _set_drifts(
         self, space: SignatureSpace, drifts: list[LateDrift], current: LateDrift | None
@@ -206,12 +208,12 @@ def _select_rows(rows: LabelRows, selection: Array | slice) -> LabelRows:
     return LabelRows(rows.statistics[selection], rows.task_indices[selection])
 
 
-def _locate_rows(space: SignatureSpace, rows: LabelRows) -> Array:
+def locate_rows(space: SignatureSpace, rows: LabelRows) -> Array:
     positions: Array = np.nan_to_num(space.locate_statistics(rows.statistics), posinf=0, neginf=0)
     return positions
 
 
-def _find_near_rows(positions: Array, center: Array) -> Array:
+def find_near_rows(positions: Array, center: Array) -> Array:
     magnitudes = np.linalg.norm(positions, axis=1)
     radii = np.maximum(SCENE_DISTANCE, _RADIUS_FRACTION * magnitudes)
     is_near: Array = np.linalg.norm(positions - center, axis=1) < radii
@@ -224,27 +226,27 @@ def _is_same_group(
     if first is None or second is None:
         return False
     positions = space.locate_statistics(np.array([first.statistics, second.statistics]))
-    return bool(_find_near_rows(positions[:1], positions[1])[0])
+    return bool(find_near_rows(positions[:1], positions[1])[0])
 
 
-def _choose_drift(space: SignatureSpace, drifts: list[LateDrift], round_number: int) -> LateDrift:
+def choose_drift(space: SignatureSpace, drifts: list[LateDrift], round_number: int) -> LateDrift:
     """Return the drift nearest to a random direction, which all boxes draw alike."""
     direction = np.random.default_rng(round_number).standard_normal(len(space.mean))
     positions = space.locate_statistics(np.array([item.statistics for item in drifts]))
     return drifts[int((positions @ direction / np.linalg.norm(positions, axis=1)).argmax())]
 
 
-def _group_rows(space: SignatureSpace, rows: LabelRows) -> list[LateDrift]:
+def group_rows(space: SignatureSpace, rows: LabelRows) -> list[LateDrift]:
     """Return the largest drift first. A row that is nearer to the normal frames is in none."""
     drifts: list[LateDrift] = []
     for _ in range(_DRIFT_COUNT_MAX):
         if len(rows.task_indices) == 0:
             break
-        positions = _locate_rows(space, rows)
+        positions = locate_rows(space, rows)
         seed = np.linalg.norm(positions - np.median(positions, axis=0), axis=1).argmin()
         center = positions[seed]
         for _ in range(3):
-            is_near = _find_near_rows(positions, center)
+            is_near = find_near_rows(positions, center)
             is_near[seed] = True
             center = np.median(positions[is_near], axis=0)
         distances = np.linalg.norm(positions - center, axis=1)
@@ -256,7 +258,7 @@ def _group_rows(space: SignatureSpace, rows: LabelRows) -> list[LateDrift]:
     return sorted(drifts, key=lambda item: -item.row_count)
 
 
-def _find_late_rows(positions: Array, present: Sequence[Array], known: Sequence[Array]) -> Array:
+def find_late_rows(positions: Array, present: Sequence[Array], known: Sequence[Array]) -> Array:
     offsets = positions[:, None] - np.array([np.zeros(positions.shape[1]), *present])
     residuals = offsets[np.arange(len(offsets)), np.square(offsets).sum(axis=2).argmin(axis=1)]
     squares = np.square(residuals).sum(axis=1)

@@ -20,6 +20,7 @@ from mirabel.learning.training.adaptation import (
 )
 from mirabel.learning.training.learner import LocalLearner, Progress, Step
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.label_turns import LabelTurn
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import (
     LabelledRow,
@@ -123,7 +124,7 @@ class VariantLearner:
         learner.labels.drop_evicted_labels(get_log_start())
         conditions = (len(focus.label_filter.functions), focus.label_filter.indices_by_task)
         selection = (focus.onsets_s, focus.clean_task_indices, focus.earlier_variants)
-        state = (self._variant, conditions, selection)
+        state = (self._variant, conditions, selection, learner.overflow_count)
         if state == self._restored_state or learner.free_row_count == 0:
             return
         candidates = self._select_candidates()
@@ -140,6 +141,18 @@ class VariantLearner:
             if learner.free_row_count == 0:
                 return
         self._restored_state = state
+
+    def load_turn(self, turn: LabelTurn, read_log: LogReader, now_s: float) -> None:
+        """Take the labels of `turn` alone. Call this once on a new learner, after `start_round`."""
+        learner, selected = self._learner, turn.list_positions()
+        onset_s = now_s if turn.focus.variant_task_indices else -math.inf
+        self.set_focus(turn.focus._replace(onsets_s=(onset_s,) * self._model.task_count))
+        for examples, positions in read_log(learner.labels.used.get_first_unused_position()):
+            rows = np.isin(positions, selected)
+            learner.add_examples(examples.select_rows(rows), now_s, positions[rows])
+            rows = ~rows & self._model.can_train(examples.labels, examples.task_indices)
+            learner.labels.add_labels(examples.select_rows(rows), positions[rows], now_s, True)
+        learner.earn_first_step()
 
     def add_frames(self, frames: Array) -> None:
         """Take the unlabelled frames of the focus's `drifted_cameras`, oldest first."""
@@ -225,7 +238,7 @@ class VariantLearner:
         onsets_s = np.array((*self._focus.onsets_s, *[-math.inf] * task_count))
         is_candidate = rows["time_s"] > onsets_s[rows["task_index"]] - _CLOCK_ERROR_S
         is_candidate |= np.isin(rows["variant"], self._focus.earlier_variants)
-        is_candidate |= self._find_drift_rows(rows)
+        is_candidate |= self._find_drift_rows(rows) | (not self._is_enabled)
         is_candidate &= ~np.isin(rows["task_index"], self._list_excluded_tasks())
         positions: Array = rows["position"][is_candidate]
         return positions
