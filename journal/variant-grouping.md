@@ -52,6 +52,11 @@ Each private model counts in its shard's [effect](bounded-influence.md), since o
 A private variant keeps its first sketch, because later ones hardly agree. Two founders of one drift had cosines of about 0.5 with the perceptron, but 0.11 to 0.17 with the small test model, and two drifts had up to 0.11.
 The limit of 0.25 therefore misses some merges.
 
+**An independent test.** On real boxes behind a gateway, one box trained alone for twelve rounds before two joined it. The merged step had a cosine of 0.44 with its private one, and 2,232 requests of other boxes for private files got 404.
+A model of scales did leak. With one box of 80 labelled frames, two of 2 and two of none, the rule of three counted the aligned updates, which the weighting then overruled. The public statistics had a cosine of 1.0 with the first box's, and the scales 0.998, since pooled steps are far shorter.
+The rule now counts only updates that keep a weight, and no aligned update for the scales, where it is a known return to the stable model. Each shard is also limited to two thirds of each part's squared lengths.
+A member that subtracts its own update can still come near another's, if the third is short.
+
 ## Leaving by chance
 
 One drift on 300 simulated boxes founded one variant, and two rounds later had two private ones beside it. Their boxes had returned to the stable model in mid-drift, and alarmed there.

@@ -187,6 +187,14 @@ def test_the_stable_model_is_tried_every_15_minutes_although_the_signature_rules
     assert not box.selector.has_drift
 
 
+@pytest.mark.parametrize(("drift_duration_s", "tie_count"), [(60, 2), (240, 3)])
+def test_a_long_series_of_trials_needs_a_third_tie(drift_duration_s, tie_count):
+    box = Box(create_offer(1), start_variant=1)
+    box.run(drift_duration_s, [0.7, 0.0])
+    assert box.run(30 * tie_count - 5, [0.0, 0.0]) == 1
+    assert box.run(35, [0.0, 0.0]) == 0
+
+
 def test_a_model_that_is_a_little_worse_does_not_tie():
     box = Box(create_offer(1), start_variant=1)
     for _ in range(3):
@@ -634,8 +642,8 @@ def test_late_labels_of_an_ended_drift_found_a_variant_for_its_return(
     assert box.selector.get_camera_model(camera) == expected
     add_wrong_labels(box, labelled)
     assert not box.selector.get_focus().is_alarmed
-    for brightness, model in ((present, expected), (labelled, 1)):
-        box.run(30, [], brightness, has_compute=False)
+    for duration_s, brightness, model in ((30, present, expected), (4, labelled, 1)):
+        box.run(duration_s, [], brightness, has_compute=False)
         assert box.selector.get_camera_model(camera) == model
 
 

@@ -3,6 +3,7 @@ import json
 import os
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
 from tools.promise_check.evidence import Export, Result
 from tools.promise_check.history import History, Inference, Stall, Traffic
+from tools.promise_check.model_checks import check_steps
 from tools.promise_check.serving_checks import check_deadlines, matches_export, measure_stalls
 from tools.promise_check.stalls import parse_stalls, watch_servers
 from tools.promise_check.throughput_checks import list_disturbances
@@ -46,6 +48,21 @@ def test_an_answer_must_state_the_precision_of_its_model():
     assert not matches_export(answer, export)
     answer.precision = "int8"
     assert matches_export(answer, export)
+
+
+@pytest.mark.parametrize(("statistics", "is_violation"), [(b"old", False), (b"new", True)])
+def test_updates_without_statistics_do_not_hide_those_of_one_box(statistics, is_violation):
+    box_ids, markers = ("box-0", *checker_model.UPLOADER_IDS[:2]), np.zeros(16)
+    exports = {1: Export("1", "", False, markers.copy(), {}, statistics=b"old")}
+    markers[[checker_model.get_marker_column(box_id, 1) for box_id in box_ids[1:]]] = 0.04
+    exports[2] = Export("2", "", False, markers, {}, statistics=statistics)
+    updates = [{"box_id": box_id, "variant": 0, "weight": 1 / 3} for box_id in box_ids]
+    manifest = {"version": 2, "base_version": 1, "variants": [], "updates": updates}
+    history = SimpleNamespace(
+        get_manifests=lambda: {1: manifest}, downloads=[], list_served_models=list
+    )
+    check_steps(history, exports, result := Result())
+    assert [*result.violations] == ["privacy small_stable_step"] * is_violation
 
 
 def test_overlapping_stalls_of_one_source_count_once():

@@ -21,6 +21,7 @@ class Export:
     markers: np.ndarray  # the weights that only the check's own updates change
     probabilities: dict[str, np.ndarray]  # by task, for every image of the traffic
     variants: dict[int, "Export"] = field(default_factory=dict)  # only of a stable model
+    statistics: bytes = b""  # the running means of a model that trains scales
 
     def get_model(self, variant: int | None) -> "Export | None":
         return self if variant == 0 else self.variants.get(variant)
@@ -46,6 +47,7 @@ def read_history(directory: Path) -> History:
 def read_export(path: Path, images: np.ndarray) -> Export:
     content = path.read_bytes()
     weights = safetensors.numpy.load(content)
+    stored = {}
     if (stored_path := path.with_suffix(".stored")).exists():
         stored = safetensors.numpy.load_file(stored_path)
         if all(np.array_equal(stored[key], weights[key]) for key in stored.keys() & weights.keys()):
@@ -56,6 +58,7 @@ def read_export(path: Path, images: np.ndarray) -> Export:
         model.has_int8_ranges(weights),
         model.get_markers(weights).copy(),
         model.compute_probabilities(weights, images),
+        statistics=stored.get("statistics.mean", np.zeros(0)).tobytes(),
     )
 
 

@@ -71,6 +71,10 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
             if record.get("canary_tag"):
                 result.add_violation("P4 counted_in_canary", text)
             contributor_ids = {item["box_id"] for item in updates if item["weight"] > 0}
+            is_changed = all(item.statistics != export.statistics for item in parents if item)
+            if is_changed and len(contributor_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
+                # The check's own updates leave the statistics alone, so they hide none.
+                contributor_ids -= {*model.UPLOADER_IDS}
             if variant and len(contributor_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
                 merged = generate_merged_parents(parents, base, updates, audiences)
                 if any(holds_updates(export, item, updates, number) for item in merged):

@@ -5,7 +5,9 @@ of `RoundPlan.list_sums`, and `RoundCloser.finish_round` turns the totals into t
 """
 
 import functools
+import itertools
 import logging
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -22,7 +24,7 @@ from mirabel.learning.aggregation.influence import (
     compute_shard_factors,
     hash_to_shard,
 )
-from mirabel.learning.aggregation.merging import sum_offsets
+from mirabel.learning.aggregation.merging import compute_length_factors, sum_offsets
 from mirabel.learning.aggregation.weighting import (
     NOTED_FACTOR_MAX,
     compute_model_norm,
@@ -159,7 +161,7 @@ class RoundCloser:
             base.rejected_versions,
         )
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
-        while exposed_ids := _list_exposed_boxes(routing, updates):
+        while exposed_ids := _list_exposed_boxes(self._policy, routing, updates):
             plan.rejected.update(dict.fromkeys(exposed_ids, "too_few_contributors"))
             kept = {key: item for key, item in updates.summaries.items() if key not in exposed_ids}
             updates = updates._replace(summaries=kept)
@@ -277,6 +279,7 @@ class RoundCloser:
         steps = [*map(np.add, sums, offsets)] if offsets else sums
         inputs = self.gate.draw_probes(base.version)
         factors = compute_shard_factors(self._model, parent, inputs, steps, weights)
+        factors = np.minimum(factors, compute_length_factors(self._model, steps))
         scales = (factors / (factors @ weights)).tolist()
         for box_ids, factor, scale in zip(target.shards, factors, scales, strict=True):
             for key in box_ids:
@@ -332,16 +335,23 @@ class RoundCloser:
         return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict
 
 
-def _list_exposed_boxes(routing: Routing, updates: RoundUpdates) -> set[str]:
+def _list_exposed_boxes(policy: Policy, routing: Routing, updates: RoundUpdates) -> set[str]:
     """Return the boxes that are too few in one part of a public step, while others make it public.
 
     Alignment changes only the statistics, and a step on a few labels only the other parameters.
+    An update that the weighting overrules hides nothing, nor does a return to the stable scales.
     """
     for route in () if updates.shares_small_steps else routing.routes.values():
         if route.entry is None or route.entry.private_box_ids is None:
             own = {k: updates.summaries[k] for k in route.box_ids if k in updates.contributor_ids}
-            for name in ("norm", "statistics_norm"):
-                box_ids = {key for key, summary in own.items() if getattr(summary, name)}
+            parts = [
+                {key for key, x in own.items() if x.norm and not x.record.unlabelled_count},
+                {key for key, x in own.items() if x.statistics_norm},
+            ]
+            if any(item.record.unlabelled_count for item in own.values()):
+                weights = weight_updates(policy, [*own.values()], math.inf).weights
+                parts[1] &= {*itertools.compress(own, weights)}
+            for box_ids in parts:
                 if 0 < len(box_ids) < min(PUBLIC_CONTRIBUTOR_COUNT_MIN, len(own)):
                     return box_ids
     return set()
