@@ -222,6 +222,37 @@ def apply_denoising(frame, generator):
     return np.asarray(picture) / 255
 
 
+# No family of the augmentation has these.
+
+
+def apply_cracks(frame, generator):
+    """Each shard of a broken cover displaces the scene, and its edges scatter light."""
+    shards = (np.arctan2(Y - 30, X - 60) * 1.6 + 6).astype(int)
+    y, x = np.random.default_rng(0).integers(-5, 6, (2, 12))[:, shards]
+    is_edge = (shards != np.roll(shards, 1, 0)) | (shards != np.roll(shards, 1, 1))
+    return np.where(is_edge[..., None], 0.9, _sample_frame(frame, Y + y, X + x))
+
+
+def apply_wraparound(frame, generator):
+    return 1.45 * frame % 1
+
+
+def apply_edge_filter(frame, generator):
+    return 0.35 * frame + 5 * np.abs(frame - _blur_frame(frame, 1))
+
+
+def apply_wrong_colour_space(frame, generator):
+    return np.asarray(Image.fromarray(quantize_images(frame)).convert("HSV")) / 255
+
+
+def apply_swapped_lines(frame, generator):
+    return frame[Y // 4 * 4 + 3 - Y % 4, X]
+
+
+def apply_keystone(frame, generator):
+    return _sample_frame(frame, Y, 48 + (X - 48) * (0.8 + Y / 160) + 0.3 * (Y - 48))
+
+
 FURTHER_DRIFTS = {
     name.removeprefix("apply_"): function
     for name, function in globals().items()
