@@ -65,6 +65,29 @@ def test_repeated_bootstrap_option_needs_a_record_of_the_first_start(tmp_path):
             bootstrap_once(config, unwritable_directory)
 
 
+def test_first_start_on_the_files_of_release_0_4_is_recorded(tmp_path):
+    with create_deployment(tmp_path, coordinator_count=3) as fleet:
+        config = fleet.replicas["coordinator-0"]
+        (config.data_dir / "etcd").mkdir(parents=True)
+        bootstrap_once(config, tmp_path)
+        shutil.rmtree(config.data_dir)
+        bootstrap_once(config, tmp_path)
+        assert not may_bootstrap(config)
+
+
+def test_disk_that_has_lost_only_its_metadata_starts_no_new_fleet(tmp_path):
+    with create_deployment(tmp_path) as fleet:
+        fleet.start_nodes("coordinator-0", options=["--bootstrap"])
+        fleet.wait_for_route(fleet.replicas)
+        fleet.kill_processes("coordinator-0")
+        for path in fleet.replicas["coordinator-0"].data_dir.glob("metadata*"):
+            path.unlink()
+        assert "has no data" in run_command("up", "--data-dir", tmp_path, expected_status=1).stderr
+        fleet.start_nodes("coordinator-0", options=["--bootstrap"])
+        with pytest.raises(OperationError, match="a fleet has run"):
+            invoke_command("bootstrap", "--data-dir", tmp_path)
+
+
 def test_gateway_is_in_the_status_and_has_metrics(tmp_path):
     def read_status():
         return json.loads(invoke_command("status", "--data-dir", tmp_path, "--json"))

@@ -36,6 +36,10 @@ from mirabel.common.logs import configure_logging
 from mirabel.common.processes import adopt_orphans, list_child_pids, raise_open_file_limit
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus.bootstrap import (
+    describe_missing_restore_table,
+    has_metadata_or_mark,
+)
 from mirabel.coordinator.main import run_coordinator
 
 _POLL_INTERVAL_S = 0.1
@@ -75,6 +79,7 @@ class Launcher:
             signal.signal(signal_number, self._request_stop)
         self._layout.nodes_file.unlink(missing_ok=True)
         try:
+            self._check_replica_data()
             self._start_nodes(self._cluster.coordinators)
             self._start_nodes(self._cluster.boxes)
             self._update_processes()
@@ -86,6 +91,15 @@ class Launcher:
             self._stop_nodes(self._cluster.boxes)
             self._stop_nodes(self._cluster.coordinators)
             _kill_descendants()
+
+    def _check_replica_data(self) -> None:
+        """Replicas with no data would wait until the start's timeout."""
+        configs = [item for item in self._configs.values() if isinstance(item, CoordinatorConfig)]
+        if not any(map(has_metadata_or_mark, configs)):
+            raise OperationError(
+                describe_missing_restore_table(configs[0])
+                or f"{configs[0].data_dir} has no data; restore a backup or bootstrap a fleet"
+            )
 
     def _request_stop(self, *_: object) -> None:
         self._stop_requested = True

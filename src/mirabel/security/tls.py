@@ -31,6 +31,7 @@ def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLCont
 
 def create_client_context(ca_file: Path | None, ca_pem: str | None = None) -> ssl.SSLContext:
     """Return a context that trusts only the given authorities, or with none the system's."""
+    ca_pem = ca_pem and ca_pem.encode("ascii", "ignore").decode()  # a comment may be UTF-8
     try:
         context = ssl.create_default_context(cafile=ca_file, cadata=ca_pem)
     except OSError as error:

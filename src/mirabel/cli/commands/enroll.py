@@ -184,9 +184,12 @@ def join_box(
         int | None, typer.Option(min=1, max=65_535, help="The box's port in a new config.toml.")
     ] = None,
     timeout_s: Annotated[
-        float | None,
+        int | None,
         typer.Option(
-            "--timeout", min=0, help="Seconds to retry. Default: 120, or 10 once it has joined."
+            "--timeout",
+            min=0,
+            max=86_400,
+            help="Seconds to retry. Default: 120, or 10 once it has joined.",
         ),
     ] = None,
     json: options.JsonOption = False,

@@ -24,6 +24,13 @@ def is_data_directory_empty(config: CoordinatorConfig) -> bool:
     return all(path.name == "lost+found" for path in config.data_dir.glob("*"))
 
 
+def has_metadata_or_mark(config: CoordinatorConfig) -> bool:
+    """Releases up to 0.4.0 kept the metadata only in etcd's directory."""
+    suffix = config.cluster_suffix
+    names = (f"metadata{suffix}.copy", f"metadata{suffix}.sqlite", f"etcd{suffix}")
+    return may_bootstrap(config) or any((config.data_dir / name).exists() for name in names)
+
+
 def bootstrap_once(config: CoordinatorConfig, config_directory: Path) -> None:
     """Mark `data_dir` at the first start only, so that `--bootstrap` can stay on a command line.
 
@@ -35,11 +42,7 @@ def bootstrap_once(config: CoordinatorConfig, config_directory: Path) -> None:
         return
     if is_first_start := is_data_directory_empty(config):
         write_bootstrap_mark(config)
-    has_metadata = any(
-        (config.data_dir / f"metadata{config.cluster_suffix}.{extension}").exists()
-        for extension in ("copy", "sqlite")
-    )
-    if not (has_metadata or may_bootstrap(config)):
+    if not has_metadata_or_mark(config):
         return
     try:
         write_atomically(record_file, b"1\n")

@@ -206,7 +206,11 @@ class Membership:
             raise web.HTTPServiceUnavailable(text=str(error) or "timed out") from None
 
     async def _check_empty(self, request: web.Request, sender_id: str) -> web.Response:
-        if await self._backend.has_data() or describe_missing_restore_table(self._config):
+        has_models = any(
+            self._config.data_dir.glob("blobs/*.model")
+        )  # a new fleet would prune them
+        needs_table = describe_missing_restore_table(self._config)
+        if await self._backend.has_data() or has_models or needs_table:
             raise web.HTTPConflict(text="its data_dir or progress_dir shows that a fleet has run")
         return web.Response(status=204)
 
