@@ -6,6 +6,7 @@ import math
 from unittest.mock import AsyncMock
 
 import msgspec
+import numpy as np
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -14,7 +15,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator.consensus.acceptor import Acceptor
 from mirabel.coordinator.consensus.confirmed_store import ConfirmedStore
 from mirabel.coordinator.consensus.interfaces import Environment
-from mirabel.coordinator.consensus.messages import Confirm, Cursor, PeerError, Vote
+from mirabel.coordinator.consensus.messages import Confirm, Cursor, Join, PeerError, Vote
 from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.consensus.state import Generation, create_seed
 from mirabel.security.credentials import generate_secret
@@ -112,6 +113,21 @@ async def test_requests_to_a_paused_peer_do_not_delay_another_peers_confirmation
         finally:
             is_resumed.set()
             await votes
+
+
+async def test_join_outlasts_its_timeout_while_the_copy_arrives(tmp_path):
+    async def send_slowly(request):
+        await (response := web.StreamResponse()).prepare(request)
+        content = msgspec.msgpack.encode(Vote(STATE.position))
+        for part in np.array_split(np.frombuffer(content, np.uint8), 8):
+            await asyncio.sleep(0.2)
+            await response.write(part.tobytes())
+        return response
+
+    async with serve_peers(tmp_path, send_slowly) as (client, peer):
+        assert await client.send_request(peer.id, Join("", ""), Vote, 1) == Vote(STATE.position)
+        with pytest.raises(PeerError, match="no reply within"):
+            await client.send_request(peer.id, Confirm(STATE.position), Vote, 0.3)
 
 
 async def test_request_after_the_close_is_a_peer_error(tmp_path):

@@ -128,10 +128,15 @@ class PeerClient:
             raise PeerError("this replica is stopping")
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                asyncio.timeout(timeout_s) as timeout,
                 session.post(url, data=data, headers={RECIPIENT_HEADER: peer.id}) as response,
             ):
-                reply = await response.read()
+                reply = bytearray()
+                async for chunk in response.content.iter_any():
+                    reply += chunk
+                    # The store may take any time on a slow link, and no other replica waits for it.
+                    if path == "join" and not timeout.expired():
+                        timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
         except TimeoutError:
             raise PeerError(f"no reply within {timeout_s} s") from None
         except (aiohttp.ClientError, OSError) as error:
@@ -139,4 +144,4 @@ class PeerClient:
             raise PeerError(str(cause) or type(cause).__name__) from None
         if not response.ok:
             raise PeerError(f"status {response.status}: {reply[:200].decode(errors='replace')}")
-        return reply
+        return bytes(reply)
