@@ -56,6 +56,7 @@ class ScheduledUploads:
     silence_s: tuple = NEVER  # the closer gets no heartbeat
     calling_s: tuple = NEVER  # it calls the closer during `silence_s`
     worker_failure_s: float = math.inf
+    gateway_lag_s: float = 0.0
     variant: int = 0
     weight: float = 1.0
     is_announced: bool = True
@@ -149,6 +150,7 @@ class ScheduledNode(Node):
                 has_queue=has_queue,
                 idle_s=0.0 if has_queue else idle_s,
                 failure_age_s=age_s,
+                gateway_lag_s=schedule.gateway_lag_s,
             ),
         )
 
@@ -321,6 +323,18 @@ def test_stuck_round_with_an_upload_in_flight_is_reported_within_30_s():
 
     stuck = ScheduledUploads([math.inf], backlog_s=ALWAYS)
     assert 25 < measure_close_delay_s(ReportingNode, a=stuck) <= 30
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "missing_count", "expected_s"),
+    [(0.5, 0, 0), (3, 0, 0), (0.5, 1, 0), (0.5, 30, 0), (3, 1, 120)],
+)
+def test_slow_gateway_delays_a_round_only_if_it_could_hide_an_update(
+    lag_s, missing_count, expected_s
+):
+    missing = ScheduledUploads([math.inf] * missing_count, math.inf, gateway_lag_s=lag_s)
+    delay_s = measure_close_delay_s(a=ScheduledUploads([-3] * 300), b=missing)
+    assert delay_s == approximate(expected_s)
 
 
 def test_a_stall_of_the_replicas_drops_no_upload():

@@ -14,6 +14,7 @@ from mirabel.coordinator import main
 from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.rounds.closing_rule import GATEWAY_LAG_MAX_S
 from mirabel.coordinator.transport import gateway_pool, replica_port
 from mirabel.coordinator.transport.transfers import (
     BACKLOG_BYTES_MAX,
@@ -161,12 +162,12 @@ async def test_heartbeats_show_a_hung_gateways_uploads_and_then_its_failure(tmp_
         await node.port.pool.release_memory()  # it follows the first ping
         process.suspend()
         await wait_until_async(lambda: node.port.pool.has_silent_process)
-        assert node.create_heartbeat().uploads.has_queue
+        assert node.create_heartbeat().uploads.gateway_lag_s > GATEWAY_LAG_MAX_S
         age_s = node.create_heartbeat().uploads.failure_age_s
         assert age_s > 1
         process.resume()
         await wait_until_async(lambda: node.create_heartbeat().uploads.failure_age_s < age_s)
-        await wait_until_async(lambda: not node.create_heartbeat().uploads.has_queue)
+        await wait_until_async(lambda: node.create_heartbeat().uploads.gateway_lag_s < 0.1)
 
 
 @pytest.mark.cluster

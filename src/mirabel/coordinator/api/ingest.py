@@ -102,6 +102,7 @@ class Ingest:
             has_queue=has_queue,
             idle_s=0.0 if has_queue or self._processing_count else max(idle_s, 0.0),
             failure_age_s=now - failed_at,
+            gateway_lag_s=self._port.pool.get_lag_s(),
         )
 
     @contextlib.contextmanager

@@ -18,6 +18,7 @@ from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.replication.witness import remove_witness_id
+from mirabel.coordinator.rounds.closing_rule import BACKLOG_DURATION_MIN_S
 from mirabel.wire.boxes import Health
 from mirabel.wire.operator import ReplicaStatus
 
@@ -67,8 +68,9 @@ class OperatorRoutes:
         if status.fault:
             raise RequestError(503, "replica_fault", f"{status.id}: {status.fault}")
         # An upload that waits in a silent gateway should reconnect.
-        has_backlog = self._node.ingest.has_backlog and not self._node.port.pool.has_silent_process
-        return create_json_reply(Health(has_upload_backlog=has_backlog))
+        pool = self._node.port.pool
+        is_busy = self._node.ingest.has_backlog or pool.get_lag_s() > BACKLOG_DURATION_MIN_S
+        return create_json_reply(Health(has_upload_backlog=is_busy and not pool.has_silent_process))
 
     async def _get_status(self, request: web.Request) -> web.Response:
         # The status matters most without a quorum. This error follows the signature check.

@@ -29,6 +29,9 @@ FAILOVER_DURATION_S = 15.0
 # For this long after a failure, an upload may be a box's second transfer, and so is no straggler.
 RESEND_DURATION_S = 45.0
 STALL_TIMEOUT_MIN_S = 1.0
+BACKLOG_DURATION_MIN_S = 0.1
+# A gateway that lags by more may hide an announced update. Otherwise its progress shows.
+GATEWAY_LAG_MAX_S = 1.0
 # An early round has enough with this many updates, or a third of those announced. A model of
 # fewer loses more accuracy than a wait of up to `EARLY_WAIT_MAX_S` does.
 EARLY_UPDATE_COUNT_MIN = 32
@@ -45,6 +48,7 @@ class UploadActivity(Message, frozen=True, kw_only=True):
     has_queue: bool = False  # uploads wait for the replicas, perhaps of boxes that it cannot name
     idle_s: float = math.inf  # since any upload last made progress
     failure_age_s: float = math.inf  # since it saw a replica or a gateway fail
+    gateway_lag_s: float = 0.0  # of its slowest process
 
 
 class RoundProgress(NamedTuple):
@@ -101,7 +105,11 @@ class ClosingRule:
         activities = progress.activities
         expected_ids = set(progress.expected).union(*(item.started_box_ids for item in activities))
         missing_ids = {key for key in expected_ids if key not in progress.held_box_ids}
-        has_queue = any(item.has_queue for item in activities)
+        lag_max_s = GATEWAY_LAG_MAX_S if progress.expected else BACKLOG_DURATION_MIN_S
+        is_lagging = any(item.gateway_lag_s > lag_max_s for item in activities)
+        has_queue = any(item.has_queue for item in activities) or (
+            is_lagging and not progress.has_every_announced_update
+        )
         if not (missing_ids or has_queue):
             return True
         limit_s = self._limit_s
@@ -123,6 +131,7 @@ class ClosingRule:
             self._grace_end_s = min(self._grace_end_s, waited_s + self._grace_s)
         return waited_s >= self._grace_end_s or (
             failure_age_s >= FAILOVER_DURATION_S
+            and not has_queue
             and all(self._has_stalled(item, missing_ids) for item in activities)
         )
 

@@ -66,11 +66,15 @@ class GatewayPool:
 
     @property
     def has_silent_process(self) -> bool:
-        return time.monotonic() - min(self._ping_times_s, default=math.inf) > PAUSE_DURATION_MAX_S
+        return self.get_lag_s() > PAUSE_DURATION_MAX_S
+
+    def get_lag_s(self) -> float:
+        """Return the age of the oldest ping that a process has yet to answer."""
+        return max(time.monotonic() - min(self._ping_times_s, default=math.inf), 0.0)
 
     def get_busy_duration_s(self) -> float:
-        """Return for how long uploads may have been waiting in one process."""
-        return time.monotonic() - min(self._busy_times_s + self._ping_times_s, default=math.inf)
+        """Return for how long uploads have been waiting in one process."""
+        return time.monotonic() - min(self._busy_times_s, default=math.inf)
 
     @contextlib.asynccontextmanager
     async def serve(

@@ -16,6 +16,7 @@ from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.coordinator.api.bodies import DEFERRED_BODY, DEFERRED_BODY_HEADER, DeferredBody
 from mirabel.coordinator.config import CoordinatorConfig, WorkerCount
+from mirabel.coordinator.rounds.closing_rule import BACKLOG_DURATION_MIN_S
 from mirabel.coordinator.transport.gateway_pool import GatewayPool, SharedSettings
 from mirabel.coordinator.transport.listener import LISTEN_BACKLOG, open_sockets, serve_sockets
 from mirabel.coordinator.transport.transfers import Transfers
@@ -25,7 +26,6 @@ from mirabel.security.tls import create_replica_context, create_server_context, 
 # On eight cores, this leaves the rest to the replica's own process, its gate and etcd.
 DEFAULT_WORKER_COUNT_MAX = 4
 WORKER_COUNT_VARIABLE = "MIRABEL_WORKER_COUNT"
-BACKLOG_DURATION_MIN_S = 0.1
 
 
 def get_default_worker_count(core_count: int) -> int:
@@ -62,7 +62,7 @@ class ReplicaPort:
 
     @property
     def has_backlog(self) -> bool:
-        """Whether uploads wait for their turn, or may wait in a process that does not answer."""
+        """Whether uploads wait for their turn."""
         own_duration_s = self.transfers.upload_turns.get_busy_duration_s()
         return max(self.pool.get_busy_duration_s(), own_duration_s) > BACKLOG_DURATION_MIN_S
 
