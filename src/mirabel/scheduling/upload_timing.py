@@ -54,6 +54,7 @@ class UploadPlanner:
         self._round_period_s = round_period_s
         self._uploads: deque[tuple[int, float]] = deque(maxlen=MEASUREMENT_COUNT)
         self._checkpoint_delays_s: deque[float] = deque(maxlen=MEASUREMENT_COUNT)
+        self._recovery_durations_s = deque([0.0], maxlen=MEASUREMENT_COUNT)
 
     def record_upload(self, byte_count: int, duration_s: float, *, completed: bool) -> None:
         """`duration_s` is the time with progress, so that an outage is not taken for a rate."""
@@ -64,6 +65,10 @@ class UploadPlanner:
     def record_checkpoint(self, delay_s: float, *, completed: bool) -> None:
         """Record the time from the stop to the final checkpoint, or to the upload without it."""
         self._checkpoint_delays_s.append(delay_s * (1 if completed else 2))
+
+    def record_recovery(self, duration_s: float) -> None:
+        """Record how long the agent took to encode a late trainer's step, or 0 if it need not."""
+        self._recovery_durations_s.append(max(duration_s, 0.0))
 
     def estimate_transfer_s(self, byte_count: int) -> float:
         byte_count = max(byte_count, TRANSFER_BYTES_MIN)
@@ -89,6 +94,7 @@ class UploadPlanner:
         measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
         encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, duration_s / 8))
         transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
+        lead_s += min(TRANSFER_SAFETY_FACTOR * max(self._recovery_durations_s), duration_s / 8)
         # At least a third of the round remains for the download and for training.
         start_lead_s = min(lead_s + transfer_s, 2 / 3 * duration_s)
         return UploadSchedule(start_lead_s + encoding_s, start_lead_s)

@@ -265,6 +265,22 @@ def test_box_withdraws_its_announcement_while_its_trainer_is_late(machine):
     assert machine.get_announced_round(1) == UPLOAD.round
 
 
+@pytest.mark.parametrize("due_s", [110.0, 121.0], ids=["slow recovery", "late timer"])
+def test_starved_agent_uploads_after_the_end_while_the_round_is_open(machine, due_s):
+    assert [type(effect) for effect in machine.handle_timer(due_s)] == [RecoverUpdate]
+    assert machine.accept_directive(create_directive(-2.0), 122.0) == []
+    assert machine.get_announced_round(1) == UPLOAD.round
+    assert machine.finish_recovery(KEY, create_checkpoint(), 124.0) == [StoreUpdate(KEY, b"update")]
+
+
+def test_slow_recovery_starts_earlier_in_the_next_round(machine):
+    due_s = machine.wake_time_s
+    machine.handle_timer(due_s)
+    machine.finish_recovery(KEY, create_checkpoint(), due_s + 8)
+    machine.accept_directive(create_directive(120.0, 6), 120.0)
+    assert machine.wake_time_s - 120 == pytest.approx(due_s - 12, abs=0.1)
+
+
 def test_box_announces_nothing_for_a_round_that_ended_before_it_heard_of_it(machine):
     machine.accept_directive(create_directive(-1.0, 6), 241.0)
     assert machine.get_announced_round(1) == 0

@@ -166,8 +166,9 @@ class RoundMachine:
         self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
         self._is_shortened = False  # whether this round's end has moved forward
+        self._was_heard_in_time = False  # this round, before its end
         self._checkpoint: Checkpoint | None = None
-        self._recovery_time_min_s = -math.inf
+        self._recovery_time_min_s, self._recovery_start_s = -math.inf, math.inf
         self._recovery = _Recovery.UNTRIED
         self._expected_update_bytes, self._update_bytes = update_bytes, 0
         self.key = RoundKey(0, 0) if stored is None else _get_key(stored)
@@ -197,10 +198,7 @@ class RoundMachine:
         """Return the round that the box expects to send an update for, or 0."""
         if self._phase is _Phase.TRAINING:
             will_upload = self._has_labels(log_end_position) and not self._find_skip_reason()
-            # A result, such as `trainer_late`, means that the upload was due and had no update.
-            is_late = self.last_result.round == self.key.round
-            is_late |= self._heard_time_s > self._end_time_s
-            return self.key.round if will_upload and not is_late else 0
+            return self.key.round if will_upload and self._owes_result() else 0
         return 0 if self._phase is _Phase.FINISHED else self.key.round
 
     def observe_labels(self, counts: Sequence[int], log_end_position: int, now_s: float) -> None:
@@ -231,6 +229,7 @@ class RoundMachine:
             self._recovery_time_min_s = now_s + min(CHECKPOINT_TIMEOUT_S, directive.remaining_s / 2)
         effects = [] if key == self.key else self._start_round(key)
         self._directive, self._heard_time_s, self._end_time_s = directive, now_s, end_time_s
+        self._was_heard_in_time |= directive.remaining_s >= 0
         self._review_invitation(directive, now_s)
         if directive.lacks_update and self._phase is _Phase.ACCEPTED:
             self._phase = _Phase.SUSPENDED
@@ -300,9 +299,11 @@ class RoundMachine:
             self.wake_time_s = self._get_upload_deadline_s()
         # A resume, or a new leader, may still give a frozen or overdue round a later end.
         elif directive is not None and not directive.frozen:
-            if self._phase is _Phase.TRAINING and now_s <= self._end_time_s:
-                return self._choose_update(directive, now_s)
             is_open = now_s < self._get_upload_deadline_s() - REPLY_TIMEOUT_S
+            # A starved agent may still be encoding at the end, and the round waits for its update.
+            may_choose = now_s <= self._end_time_s or (is_open and self._owes_result())
+            if self._phase is _Phase.TRAINING and may_choose:
+                return self._choose_update(directive, now_s)
             if upload is not None and self._phase is _Phase.SUSPENDED and is_open:
                 return self._start_sending(upload)
         return []
@@ -345,6 +346,10 @@ class RoundMachine:
 
     def _get_turn(self) -> tuple[LabelTurn, ModelFile] | None:
         return None if self._is_early() else self._models.get_turn()
+
+    def _owes_result(self) -> bool:
+        """A result, such as `trainer_late`, means that the upload was due and had no update."""
+        return self._was_heard_in_time and self.last_result.round != self.key.round
 
     def _is_early(self) -> bool:
         return self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
@@ -394,7 +399,7 @@ class RoundMachine:
             elif not self._is_awaiting_verdict():
                 effects.append(QueryUpload(upload))
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
-        self._checkpoint, self._recovery = None, _Recovery.UNTRIED
+        self._checkpoint, self._recovery, self._was_heard_in_time = None, _Recovery.UNTRIED, False
         self._was_accepted, self._models.turn = False, None
         self.invitation.start_round(key.round)
         return effects
@@ -405,6 +410,7 @@ class RoundMachine:
         self._checkpoint = checkpoint
         if (stop_time_s := self._get_stop_time_s()) is not None:
             self._planner.record_checkpoint(now_s - stop_time_s, completed=completed)
+        self._planner.record_recovery(0.0 if completed else now_s - self._recovery_start_s)
         if checkpoint.payload is not None:
             self._update_bytes = len(checkpoint.payload)
 
@@ -431,8 +437,10 @@ class RoundMachine:
             return self._record_result(self.key.round, code)
         if self._recovery is _Recovery.ENDED:
             return self._record_result(self.key.round, "trainer_late")
-        is_running, self._recovery = self._recovery is _Recovery.RUNNING, _Recovery.RUNNING
-        return [] if is_running else [RecoverUpdate(job)]
+        if self._recovery is _Recovery.RUNNING:
+            return []
+        self._recovery, self._recovery_start_s = _Recovery.RUNNING, now_s
+        return [RecoverUpdate(job)]
 
     def _take_checkpoint(self, checkpoint: Checkpoint) -> list[Effect]:
         header, payload = checkpoint
