@@ -60,7 +60,7 @@ def test_colour_range_and_matrix_are_applied(
 
 @pytest.mark.parametrize("timestamp_step_s", [0.1, 0.1001, 0.0999, 0.04, 0.0])
 def test_only_a_backlog_is_stale_whatever_the_camera_clock(timestamp_step_s):
-    clock = CaptureClock(is_recording=False)
+    clock = CaptureClock(is_recording=False, opened_at_s=0.0)
 
     def is_stale(index, now_s, has_waited):
         return (
@@ -74,8 +74,13 @@ def test_only_a_backlog_is_stale_whatever_the_camera_clock(timestamp_step_s):
     assert not any(is_stale(index, 0.1 * index, True) for index in range(10_032, 10_100))
 
 
+def test_frames_that_a_slow_opening_has_read_ahead_are_stale():
+    clock = CaptureClock(is_recording=False, opened_at_s=0.0)
+    assert [clock.add_frame(index, 1.0, False, 2.0) for index in range(3)] == [0.0, 1.0, 2.0]
+
+
 def test_slow_camera_without_timestamps_has_no_stale_frame():
-    clock = CaptureClock(is_recording=False)
+    clock = CaptureClock(is_recording=False, opened_at_s=0.0)
     times_s = [0.0, 1.0, 2.2, 2.9, 4.0, 5.5]
     assert [clock.add_frame(None, 0.04, True, now_s) for now_s in times_s] == pytest.approx(times_s)
 

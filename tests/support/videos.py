@@ -176,4 +176,4 @@ class CameraProcess:
         finally:
             self.process.kill()
         assert PASSWORD not in self.read_log() + self._output_file.read_text()
-        assert "Traceback" not in self.read_log()
+        assert all(line.startswith("camera ") for line in self.read_log().splitlines())

@@ -19,8 +19,8 @@ from mirabel.common.errors import InputError
 
 _STREAM_SCHEMES = ("rtsp", "rtsps", "http", "https", "tcp", "udp")
 _SCHEME = re.compile(r"([a-zA-Z]+)://")
-# The default analysis reads ahead for up to 5 s, and those frames would then look fresh.
-_STREAM_OPTIONS = {"rtsp_flags": "prefer_tcp", "analyzeduration": "300000", "fpsprobesize": "0"}
+# The default analysis reads ahead for up to 5 s, and those frames would be stale.
+_STREAM_OPTIONS = {"analyzeduration": "300000", "fpsprobesize": "0"}
 _RECONNECTION_DELAYS_S = (0.2, 2.0)
 _KEYFRAME_INTERVAL_MAX_S = 60.0
 _WAIT_MIN_S = 0.002  # a read that took longer, beyond its CPU time, has waited for the source
@@ -46,7 +46,10 @@ class VideoSource:
         match = _SCHEME.match(location)
         scheme = match[1].lower() if match else "file"
         self._is_file = self.is_recording = scheme == "file"
-        self._is_http = scheme.startswith("http")
+        self._is_http, self._is_snapshot = scheme.startswith("http"), False
+        self._options = {} if self._is_file else dict(_STREAM_OPTIONS)
+        if scheme.startswith("rtsp"):
+            self._options["rtsp_flags"] = "prefer_tcp"
         if scheme in _STREAM_SCHEMES:
             self._url = scheme + location[len(scheme) :]
             return
@@ -69,7 +72,7 @@ class VideoSource:
                     yield frame
                 if self.is_recording:
                     return
-                reason = "the stream has ended"
+                reason = None if self._is_snapshot else "the stream has ended"
             except av.ExitError:
                 reason = f"no data for {self._timeout_s:g} s"
             except av.FFmpegError as error:
@@ -78,19 +81,20 @@ class VideoSource:
                 reason = str(error)
             if self.is_recording:
                 raise InputError(f"cannot read SOURCE as a video: {reason}")
-            if reason != failure:
+            if reason not in (None, failure):
                 self._report(f"the source has failed ({reason}); reconnecting")
             failure = reason
             time.sleep(next(delays))
 
     def _read_connection(self) -> Iterator[SourceFrame]:
-        options, timeout_s = ({}, None) if self._is_file else (_STREAM_OPTIONS, self._timeout_s)
-        with av.open(self._url, container_options=options, timeout=timeout_s) as container:
+        timeout_s, opened_at_s = None if self._is_file else self._timeout_s, time.monotonic()
+        with av.open(self._url, container_options=self._options, timeout=timeout_s) as container:
             if (stream := container.streams.best("video")) is None or not stream.cctx:
                 raise _SourceError("it has no video stream that can be decoded")
-            is_image = container.format.name.endswith(("_pipe", "image2"))  # a snapshot URL
-            self.is_recording |= self._is_http and bool(container.duration) and not is_image
-            clock, fresh_at_s = CaptureClock(self.is_recording), time.monotonic()
+            self._is_snapshot = container.format.name.endswith(("_pipe", "image2"))
+            if self._is_http and container.duration and not self._is_snapshot:
+                self.is_recording = True
+            clock, stale_since_s = CaptureClock(self.is_recording, opened_at_s), math.inf
             for picture, has_waited in self._decode_stream(container, stream):
                 now_s = time.monotonic()
                 if picture is None:
@@ -100,8 +104,8 @@ class VideoSource:
                 captured_at_s = clock.add_frame(picture.time, float(1 / rate), has_waited, now_s)
                 if is_fresh := now_s - captured_at_s <= STALE_AGE_S:
                     time.sleep(max(0.0, captured_at_s - now_s))
-                    fresh_at_s = math.inf
-                elif now_s - (fresh_at_s := min(fresh_at_s, now_s)) > self._timeout_s:
+                    stale_since_s = math.inf
+                elif now_s - (stale_since_s := min(stale_since_s, now_s)) > self._timeout_s:
                     if not self.is_recording:
                         raise _SourceError("decoding is slower than the stream")
                     clock.restart(now_s)

@@ -14,10 +14,12 @@ class CaptureClock:
     late against the last frame that was known to be fresh.
     """
 
-    def __init__(self, is_recording: bool) -> None:
+    def __init__(self, is_recording: bool, opened_at_s: float) -> None:
+        """A stream's first frame can be as old as `opened_at_s`, since the opening reads ahead."""
         self.position_s = 0.0  # of the last frame, from the first
         self._is_recording = is_recording
-        self._origin_s = math.inf
+        self._origin_s = opened_at_s
+        self._has_frame = False
         self._timestamp_s: float | None = None
         self._has_waited_in_backlog = False
         # The lag that each frame adds, if the timestamps run too slowly.
@@ -31,11 +33,11 @@ class CaptureClock:
         `interval_s` is the nominal time between frames, for those without a usable timestamp.
         """
         step_s = (timestamp_s or 0.0) - (self._timestamp_s or 0.0)
-        if self._origin_s == math.inf:
-            self._origin_s = now_s
-        else:
+        if self._has_frame:
             self.position_s += step_s if 0.0 < step_s <= _GAP_MAX_S else interval_s
-        self._timestamp_s = timestamp_s
+        elif self._is_recording:
+            self._origin_s = now_s
+        self._timestamp_s, self._has_frame = timestamp_s, True
         lag_s = now_s - self._origin_s - self.position_s
         is_usual = lag_s <= STALE_AGE_S + 2 * self._usual_lag_s
         is_fresh = lag_s < 0.0 or (has_waited and (is_usual or self._has_waited_in_backlog))
