@@ -14,6 +14,7 @@ import workload
 from mirabel.box.config import BoxConfig, DeviceSettings
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.server import create_listener, run_server
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.wire.fleet import FleetSettings
 
@@ -25,7 +26,7 @@ def load_workload():
     return workload.MODEL, workload.WEIGHTS
 
 
-def serve_model(port, directory, device_kind, **serving_settings):
+def serve_model(port, directory, device_kind, server_settings=None, **serving_settings):
     model, weights = load_workload()
     config = BoxConfig(
         id="box",
@@ -34,6 +35,7 @@ def serve_model(port, directory, device_kind, **serving_settings):
         coordinator_urls=("unused",),
         credential_file=Path("unused"),
         device=DeviceSettings(device_kind),
+        server=server_settings or ServerSettings(),
         fleet=FleetSettings(
             fleet_id="benchmark",
             model=model.spec,
