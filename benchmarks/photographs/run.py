@@ -17,10 +17,13 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.photographs import fleets
+from benchmarks.photographs.blind_drifts import BLIND_FRAME_DRIFTS
+from benchmarks.photographs.further_drifts import FURTHER_DRIFTS
 from benchmarks.photographs.ordinary_settings import TUNINGS, Tuning
 from benchmarks.photographs.results import summarize_history
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.data.frame_files import encode_jpeg
+from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS
 from mirabel.harness.data.pools import load_pools
 from mirabel.harness.data.sources import Part, draw_part, open_source
 from mirabel.harness.events import Drift, Surge
@@ -145,6 +148,8 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
+    # The load generator does not know these, but reads the frames that this process caches.
+    PHOTOGRAPH_DRIFTS.update(FURTHER_DRIFTS | BLIND_FRAME_DRIFTS)
     setup = prepare_setup(arguments)
     if arguments.system == "mirabel":
         fleet = fleets.run_mirabel(setup, arguments.checkout.absolute(), arguments.init_option)
