@@ -133,3 +133,17 @@ That is within the noise of 320 frames a box, and it is no gain.
 
 A transposition of noisy patterns keeps the signature. On real boxes with 1% and 5% labels, its variant still outlasted it by 90 s, although a trial now takes 16
 labels for 32. Those boxes got about 5 and 25 labels in that time.
+
+## Rain, snow and glare on a fixed view
+
+We tried comparing all of a fixed view's statistics with its own earlier ones, and not only its energies. On 29 fixed views of eight real clips, those drifts moved them by 2 to 11, but
+passing objects alone did so by up to 4.7 with an unchanged layout, and 10.1 with a layout correlation of 0.8. The limit below grows with the root of one less that correlation.
+
+| Limit | Rain, snow, glare found | Largest ordinary change, over the limit |
+| --- | --- | --- |
+| Energies alone, as built | 6, 6, 9 | |
+| 4.4 | 27, 23, 29 | 2.29 |
+| 4.4, plus 8 times that root | 19, 14, 16 | 1.38 |
+| 4.4, plus 12 times | 12, 8, 11 | 1.15 |
+
+Each raises false alarms within minutes of video, where the target is one in 100 hours. A fixed view also gives alignment no distinct frames. None was built.

@@ -57,6 +57,14 @@ A model of scales did leak. With one box of 80 labelled frames, two of 2 and two
 The rule now counts only updates that keep a weight, and no aligned update for the scales, where it is a known return to the stable model. Each shard is also limited to two thirds of each part's squared lengths.
 A member that subtracts its own update can still come near another's, if the third is short.
 
+## Revocation
+
+Labels used to revoke a variant only on their own box, and that box then stopped training it, so the buses with no label kept a harmful variant and lost its best correction.
+An update now names the variant that lost its box's trial. Three such boxes withdraw it, unless as many train it on labels; a tie is no vote, since 32 labels often tie with a variant that gains two points.
+The table keeps the signature, because the withdrawn boxes alarm again and would align the same model. Resetting the weights has that fault too.
+On eight real boxes with the perceptron and 45 s rounds, three founded a variant on wrong labels. Four with true labels revoked it at the next close, and a box with no label went from about 48% wrong to 12% (one run).
+A vote needs a trial on one box, so single labels on many boxes cannot revoke; their pooled steps correct the variant instead.
+
 ## Leaving by chance
 
 One drift on 300 simulated boxes founded one variant, and two rounds later had two private ones beside it. Their boxes had returned to the stable model in mid-drift, and alarmed there.

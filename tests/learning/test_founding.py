@@ -6,7 +6,7 @@ from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary, rep
 from mirabel.learning.exchange.variants import GateReference, VariantTable
 from mirabel.learning.variants.lifecycle import RoundUpdates, route_updates
 from tests.learning.test_closing import CLOSER, create_base, create_updates
-from tests.support.learning import close_round, create_pointer
+from tests.support.learning import advance_version, close_round, create_pointer
 from tests.support.selection import DAY, FOG, NIGHT, REFERENCE, create_signature
 
 
@@ -40,6 +40,35 @@ def test_each_drift_makes_one_variant_and_a_box_with_wrong_labels_joins_none():
     assert list_groups(result) == [["faulty"], ["fog"], ["night"]]
     assert [item.contributor_count for item in result.table.variants] == [300, 6, 1]
     assert all(item.signature for item in result.table.variants)
+
+
+@pytest.mark.parametrize(
+    ("revoking_count", "labelled_count", "fields", "is_revoked"),
+    [
+        (3, 2, {}, True),
+        (2, 0, {}, False),
+        (3, 3, {}, False),
+        (3, 0, {"contributor_count": 20, "error_rates": (0.2, None, None)}, False),
+        (3, 0, {"contributor_count": 20, "error_rates": (None,) * 3}, True),
+    ],
+)
+def test_labels_of_three_boxes_revoke_a_variant_on_every_box(
+    revoking_count, labelled_count, fields, is_revoked
+):
+    base = create_signed_base({"signature": create_signature(NIGHT), **fields})
+    aligned = {"example_counts": (0, 0, 0), "wrong_counts": (0, 0, 0), "unlabelled_count": 64}
+    payloads = create_signed_updates("revoking", revoking_count, DAY, revoked_variant=1)
+    payloads |= create_signed_updates("labelled", labelled_count, NIGHT, 1, 0)
+    payloads |= create_signed_updates("aligned", 5, NIGHT, 1, 0, **aligned)
+    reference = base.table.gate_reference
+    base = advance_version(base, close_round(CLOSER, base, payloads))
+    base = base._replace(table=VariantTable(base.table.variants, reference))
+    assert (1 not in create_pointer(base.table, base.version, "other").models) == is_revoked
+    if is_revoked:
+        payloads = create_signed_updates("aligned", 5, NIGHT, **aligned)
+        assert {*close_round(CLOSER, base, payloads).rejected.values()} == {"variant_revoked"}
+        assert close_round(CLOSER, base._replace(version=1000), payloads).counted
+        assert close_round(CLOSER, base, create_signed_updates("labelled", 3, NIGHT)).counted
 
 
 def test_later_founders_are_sent_to_the_variant_of_their_drift():
@@ -103,7 +132,7 @@ def test_scales_merge_only_if_three_updates_cover_each_part(norms, is_merged):
         for number, (box_id, (norm, other)) in enumerate(zip("abc", norms, strict=True), 1)
     }
     table = VariantTable(base.table.variants, reference)
-    routes, rejected = route_updates(table, 10, RoundUpdates(summaries, {*summaries}), True)
+    routes, rejected, _ = route_updates(table, 10, RoundUpdates(summaries, {*summaries}), True)
     assert (len(routes), rejected) == (1 if is_merged else 3, {})
 
 

@@ -241,6 +241,16 @@ def test_labels_revoke_a_variant_that_the_inputs_match():
     assert box.run(120, [0.4, 0.9], NIGHT) == 0
     assert box.take_reasons() == ["inputs", "labels"]
     assert box.selector.get_focus().signature == b""  # so its update is not sent back there
+    assert box.selector.get_focus().revoked_variant == 1
+    box.start_version(0, variants=(replace(create_offer(1), created_version=6),))
+    assert box.selector.get_focus().revoked_variant == 0
+
+
+def test_tie_with_the_stable_model_revokes_a_variant_only_on_its_box():
+    box = Box(replace(create_offer(1, brightness=NIGHT), error_rates=()), tasks=(0,) * 2)
+    assert box.run(3, [0.0, 0.0], NIGHT) == 1
+    assert box.run(120, [0.0, 0.0], NIGHT) == 0
+    assert box.selector.get_focus().revoked_variant == 0
 
 
 def test_drift_that_keeps_the_signature_is_learned_from_labels_and_ends_with_few():

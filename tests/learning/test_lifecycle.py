@@ -71,7 +71,7 @@ class Lifecycle(RuleBasedStateMachine):
         # The first boxes have waited long enough to continue a public variant in private.
         rejections = dict.fromkeys(BOX_IDS[:4], (self.version,) * 3)
         updates = RoundUpdates(summaries, summaries.keys() - zero_ids, False, {}, rejections)
-        routes, rejected = route_updates(self.table, self.version + 1, updates, can_fork=True)
+        routes, rejected, _ = route_updates(self.table, self.version + 1, updates, can_fork=True)
 
         routed = [box_id for route in routes.values() for box_id in route.box_ids]
         assert Counter([*routed, *rejected]) == Counter(summaries.keys())

@@ -60,6 +60,7 @@ _REMARKS = {
     "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
     "variant_exists": " Its drift already had a variant, in which its labels count next.",
+    "variant_revoked": " On three boxes' labels, the stable model beat this drift's variant.",
     "after_gate": " The stable model's gate had begun without it; its labels count next time.",
     "dominated_refused_step": " It dominated a step that the gate refused.",
 }

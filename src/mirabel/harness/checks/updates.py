@@ -23,6 +23,7 @@ _VARIANT_REASONS = {
     "no_free_variant",
     "variant_evicted",
     "variant_exists",
+    "variant_revoked",
     "too_few_contributors",
     "step_failed",
 }

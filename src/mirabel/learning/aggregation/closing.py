@@ -91,6 +91,7 @@ class RoundPlan(Message, frozen=True):
     rejected: dict[str, str]
     has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
     stepless_box_ids: frozenset[str] = frozenset()  # serving left them no compute
+    revoked: tuple[Variant, ...] = ()  # as in `Routing`
 
     def list_sums(self) -> dict[int, dict[str, float]]:
         """Return each sum's coefficients, by box. A target with no shards has its own number."""
@@ -167,6 +168,7 @@ class RoundCloser:
             updates = updates._replace(summaries=kept)
             routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
+        plan = replace(plan, revoked=routing.revoked)
         for variant, route in routing.routes.items():
             try:
                 self._add_target(plan, base, variant, route, summaries)
@@ -180,7 +182,7 @@ class RoundCloser:
     ) -> RoundResult:
         """`totals` has each of `plan.list_sums()`. One step's failure stops no other."""
         reference = self.gate.create_reference(base.weights[STABLE], base.table.gate_reference)
-        models, refusals, entries, accuracies = {}, {}, [], None
+        models, refusals, entries, accuracies = {}, {}, [*plan.revoked], None
         plan = replace(plan, counted=dict(plan.counted))
         for variant, target in plan.targets.items():
             try:

@@ -79,6 +79,11 @@ class Variant(Message, frozen=True, kw_only=True):
     origin: int | None = None  # the public variant that this private one continues
     signature: bytes = b""  # of its drift: the mean over its founders, as private as its steps
 
+    @property
+    def is_revoked(self) -> bool:
+        """No box gets it. Its signature remains, so that it is not founded again with no label."""
+        return self.private_box_ids == frozenset()
+
     def is_visible(self, box_id: str) -> bool:
         is_member = self.private_box_ids is None or box_id in self.private_box_ids
         return is_member and self.canary_tag is None

@@ -36,6 +36,8 @@ from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 _PRIVATE_LABEL_COUNT_MIN = 16
 # After this many rejections since its last step, a public variant's box continues it in private.
 _REJECTION_COUNT_MAX = 3
+# After a revocation, only labels found a variant for that drift for this many versions.
+_REVOKED_VERSION_COUNT = 720
 # Further founders join like any other box, by their inputs or a trial.
 ASSIGNED_BOX_COUNT_MAX = 300
 
@@ -61,6 +63,7 @@ class Routing(NamedTuple):
 
     routes: dict[int, Route]  # by the number of the model in the next version
     rejected: dict[str, str]
+    revoked: tuple[Variant, ...] = ()  # in the next table, if any step commits
 
 
 class _Group(NamedTuple):
@@ -111,6 +114,7 @@ class _Router:
         self._positions = {key: position for key, position in pairs if position is not None}
         self._groups = {number: _Group(number, []) for number in range(VARIANT_COUNT_MAX + 1)}
         self._rejected: dict[str, str] = {}
+        self._revoked: list[Variant] = []
         self._trains_scales = bool(table.gate_reference and table.gate_reference.trains_scales)
         for box_id, record in self._records.items():
             variant = self._variants.get(record.variant)
@@ -123,6 +127,8 @@ class _Router:
         self._absent_counts = Counter(updates.serving_counts) - upload_counts
 
     def regroup_boxes(self) -> None:
+        for number in {record.revoked_variant for record in self._records.values()}:
+            self._count_revocations(number)
         forks = [fork for number in (STABLE, *self._variants) for fork in self._find_forks(number)]
         for number, variant in self._variants.items():
             if variant.private_box_ids is None and (fork := self._join_continuations(number)):
@@ -141,7 +147,26 @@ class _Router:
                 self._rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
             elif group.box_ids:
                 routes[number] = Route(group.parent, group.box_ids, entry)
-        return Routing(routes, self._rejected)
+        return Routing(routes, self._rejected, tuple(self._revoked))
+
+    def _count_revocations(self, number: int) -> None:
+        """Withdraw a variant if three boxes' labels reject it, and fewer boxes' labels train it."""
+        if (variant := self._variants.get(number)) is None:
+            return
+        records, box_ids = self._records, self._groups[number].box_ids
+        revoking_ids = [
+            key
+            for key, x in records.items()
+            if x.revoked_variant == number and variant.is_visible(key)
+        ]
+        labelled_count = sum(any(records[key].example_counts) for key in box_ids)
+        if any(rate is not None for rate in variant.error_rates):  # they may miss an early round
+            labelled_count = max(labelled_count, variant.contributor_count)
+        if not _is_few(revoking_ids) and len(revoking_ids) > labelled_count:
+            variant = replace(variant, private_box_ids=frozenset(), trained_version=self._version)
+            self._variants[number] = variant
+            self._revoked.append(variant)
+            self._reject_boxes(number, box_ids[:], "variant_revoked")
 
     def _find_forks(self, number: int) -> list[_Group]:
         """Remove from the model's group, and return, each drift that the model does not fit."""
@@ -152,6 +177,8 @@ class _Router:
             matches = self._list_matches(position)
             if number not in matches and any(self._variants[x].is_visible(box_id) for x in matches):
                 self._reject_boxes(number, [box_id], "variant_exists")  # it is about to move there
+            elif record.unlabelled_count and self._is_revoked_drift(matches):
+                self._reject_boxes(number, [box_id], "variant_revoked")
             elif record.is_novel:
                 alarmed[box_id] = self._sign_update(box_id, None if number in matches else position)
             elif number != STABLE:
@@ -172,6 +199,11 @@ class _Router:
         forks = [box_ids for box_ids in forks if frozenset(box_ids) != own_ids]
         self._remove_boxes(number, [key for box_ids in forks for key in box_ids])
         return [_Group(number, box_ids, True) for box_ids in forks]
+
+    def _is_revoked_drift(self, matches: Iterable[int]) -> bool:
+        version_min = self._version - _REVOKED_VERSION_COUNT
+        variants = (self._variants[number] for number in matches)
+        return any(item.is_revoked and item.trained_version > version_min for item in variants)
 
     def _join_continuations(self, number: int) -> _Group | None:
         """Count a public variant's continuations in it, or return a new one if it has stalled."""

@@ -73,6 +73,7 @@ class TrainingFocus(NamedTuple):
     label_filter: LabelFilter = LabelFilter()
     # A label from before the onset is trained on if one of these answered, and the filter keeps it.
     earlier_variants: tuple[int, ...] = ()
+    revoked_variant: int = STABLE  # as in `TrainingRecord`
 
     @property
     def is_alarmed(self) -> bool:
@@ -98,6 +99,7 @@ class VariantSelector:
         self._alarmed_cameras: list[int] = []  # of the one drift that the box is to learn
         self._has_new_input_alarm = False
         self._late = LateLabels()
+        self._revoked_variant, self._revoked_at_s = STABLE, -math.inf
         self._late_switch_count = 0
         self._late_variant: int | None = None  # set while the box trains on late labels
         self._onsets_s: dict[int, float] = {}
@@ -186,6 +188,7 @@ class VariantSelector:
             is_late,
             self._create_label_filter(),
             self._list_earlier_variants(),
+            self._revoked_variant,
         )
 
     def start_model(self, pointer: ModelPointer, variant: int, now_s: float) -> None:
@@ -193,6 +196,8 @@ class VariantSelector:
         switch, kept = self._requested, pointer.list_kept_variants(self.version)
         is_other_model = variant != self.variant or variant not in kept
         is_booting = self.version == 0
+        if self._revoked_variant not in kept or self._revoked_variant == variant != self.variant:
+            self._revoked_variant = STABLE
         # A tag for a canary changes the models within a version.
         if pointer.version != self.version or pointer.models.keys() != self._models.keys():
             self._requested, self.trial, self._tried_tasks = None, None, ()
@@ -266,6 +271,8 @@ class VariantSelector:
         """Act on the inputs and the alarms. Call this after new frames or labels, and regularly."""
         for detector in self.alarms.detectors:
             detector.expire_scores(now_s)
+        if now_s > self._revoked_at_s + _STABLE_TRIAL_INTERVAL_MAX_S:
+            self._revoked_variant = STABLE
         self._review_inputs(now_s)
         self._review_late_labels(now_s)
         alarmed = self.alarms.list_labelled_tasks()
@@ -321,6 +328,9 @@ class VariantSelector:
         if winners := [s for s in scores if s.z_score >= z_score_min or s.variant in equal]:
             best = min(winners, key=lambda score: score.error_rate)
             self._series_trial_count = 0
+            is_clear_win = best.variant == STABLE and best.z_score >= _Z_SCORE_MIN
+            if is_clear_win and self._list_confirmed_cameras():
+                self._revoked_variant, self._revoked_at_s = self.variant, now_s
             self._request_variant(best.variant, trial, "labels", now_s)
 
     def _review_inputs(self, now_s: float) -> None:

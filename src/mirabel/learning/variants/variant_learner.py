@@ -224,6 +224,7 @@ class VariantLearner:
             variant_task_indices=self._focus.variant_task_indices,
             label_fractions=self._label_fractions,
             signature=self._focus.signature,
+            revoked_variant=self._focus.revoked_variant,
             is_late=self._focus.is_late,
         )
         return progress._replace(record=record)
