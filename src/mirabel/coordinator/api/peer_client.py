@@ -97,7 +97,7 @@ class PeerState:
     answered_at: float = -math.inf
     is_same_cluster: bool = False  # as of its last reply
     call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
-    large_upload_digests: deque[str] = field(default_factory=lambda: deque(maxlen=1024))  # recent
+    sent_uploads: deque[tuple[int, str]] = field(default_factory=lambda: deque(maxlen=1024))
 
 
 class PeerClient:
@@ -129,13 +129,13 @@ class PeerClient:
         async with self._bound_call(replica_id) as restart_timeout:
             if isinstance(request, StoreUpload):
                 # The first attempt takes the gateways' route, which is faster but cannot resume.
-                sent_digests = self.states[replica_id].large_upload_digests
+                sent_uploads = self.states[replica_id].sent_uploads
                 if len(payload) >= RESUMED_BYTES_MIN:
-                    if request.entry.digest in sent_digests:
+                    if (key := (request.entry.round, request.entry.digest)) in sent_uploads:
                         return await self._store_content(
                             replica_id, request, payload, restart_timeout
                         )
-                    sent_digests.append(request.entry.digest)
+                    sent_uploads.append(key)
                 return await self._send_upload(replica_id, request, payload), b""
             if isinstance(request, ReadBlob | ReadUpload):
                 return await self._read_content(replica_id, request, restart_timeout)
