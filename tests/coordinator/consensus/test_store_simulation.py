@@ -31,7 +31,8 @@ def test_random_faults_lose_no_confirmed_write_and_writes_resume(seed, replica_c
     assert world.counts["writes"] > 5
 
 
-def test_replica_joins_although_the_copy_takes_longer_than_the_first_timeout():
+@pytest.mark.parametrize("catch_up_s", [0, 40])
+def test_replica_joins_although_the_copy_takes_longer_than_the_first_timeout(catch_up_s):
     async def restart_behind_slow_link(world):
         machine = world.machines["r0"]
         send_request = machine.send_request
@@ -46,6 +47,15 @@ def test_replica_joins_although_the_copy_takes_longer_than_the_first_timeout():
 
         machine.send_request = send_slowly
         world.restart_replica(machine)
+        run_member = machine.log.run_member
+
+        async def run_slow_member(*arguments):
+            await asyncio.sleep(catch_up_s)
+            async for item in run_member(*arguments):
+                yield item
+
+        machine.log.run_member = run_slow_member
+        await asyncio.sleep(catch_up_s)
         await world.wait_until_healthy()
 
     assert run_seed(0, 3, restart_behind_slow_link).violations == []

@@ -69,6 +69,7 @@ class Supervisor:
         self._next_attempt_s = -math.inf
         self._install_deadline_s = -math.inf  # until then a promise awaits its `Install`
         self._join_deadline_s = -math.inf
+        self._catch_up_deadline_s = -math.inf  # until then a new member is not replaced
         self._join_lock = asyncio.Lock()
 
     async def run(self) -> None:
@@ -161,6 +162,7 @@ class Supervisor:
         if member is not self._member:
             return False
         self._is_healthy, self._stall = True, None
+        self._catch_up_deadline_s = -math.inf
         self._stall_timeout_count = STALL_TIMEOUT_COUNT_RANGE[0]
         self._restart_delay_s = RESTART_DELAY_RANGE_S[0]
         self._set_waiting_reason(None)
@@ -178,7 +180,8 @@ class Supervisor:
             may_recover = (
                 own_status.is_running and statuses[sponsor_id].promise <= own_status.promise
             )
-            if self._is_remedy_due("join", may_recover):
+            is_catching_up = may_recover and _get_time_s() < self._catch_up_deadline_s
+            if not is_catching_up and self._is_remedy_due("join", may_recover):
                 await self._join_cluster(sponsor_id)
             return
         statuses[environment.own_id] = own_status
@@ -261,7 +264,7 @@ class Supervisor:
         self._join_deadline_s = _get_time_s() + self._stall_timeout_s
         # The reply may withdraw a promise, so no reseed may count that promise from now on.
         session = acceptor.session = environment.create_nonce()
-        promise = acceptor.promise
+        promise, started_s = acceptor.promise, _get_time_s()
         peer_url = format_peer_url(environment.own_id, session[:8], environment.etcd_address)
         try:
             reply = await environment.peers.send_request(
@@ -272,7 +275,10 @@ class Supervisor:
                 self._extend_stall_timeout()
             raise
         if acceptor.promise == promise:
+            # etcd sends the new member as much as the copy, and its recent history too.
+            catch_up_s = self._stall_timeout_count * (_get_time_s() - started_s)
             await self._install_state(reply)
+            self._catch_up_deadline_s = _get_time_s() + catch_up_s
             logger.info("etcd_member_added", extra={"peer": sponsor_id})
 
     async def _handle_join(self, sender_id: str, request: Join) -> Install:
