@@ -105,7 +105,7 @@ def test_bad_argument_is_named_without_a_password(server, arguments, expected):
 
 @pytest.mark.parametrize(
     ("module_name", "extra", "arguments"),
-    [("av", "camera", "camera a --box b --id c"), ("h2", "grpc", "up --grpc --data-dir a")],
+    [("av", "camera", "camera a --box b --id c"), ("hpack", "grpc", "up --grpc --data-dir a")],
 )
 def test_missing_extra_is_named(tmp_path, module_name, extra, arguments):
     code = (

@@ -4,7 +4,7 @@ import importlib
 
 from mirabel.common.errors import InputError
 
-_MODULE_NAMES = {"camera": ("av",), "grpc": ("h2.connection", "google.protobuf")}
+_MODULE_NAMES = {"camera": ("av",), "grpc": ("hpack", "google.protobuf")}
 
 
 def require_extra(extra: str, feature: str) -> None:

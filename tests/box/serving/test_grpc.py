@@ -338,4 +338,4 @@ def test_server_without_the_setting_imports_nothing_for_grpc():
     code = "import sys, mirabel.box.supervisor; print(*sys.modules)"
     names = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert "mirabel.box.serving.server" in names
-    assert not {"h2", "google.protobuf", "mirabel.box.serving.grpc"} & set(names)
+    assert not {"hpack", "google.protobuf", "mirabel.box.serving.grpc"} & set(names)

@@ -9,38 +9,17 @@ import socket
 import time
 from typing import cast
 
-from h2 import events
-from h2.config import H2Configuration
-from h2.connection import H2Connection
-from h2.exceptions import ProtocolError
-from h2.settings import SettingCodes, Settings
-
 from mirabel.box.serving.connection import Connection, ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.grpc import http2
 from mirabel.box.serving.grpc.calls import Call, get_message_limits
 from mirabel.box.serving.grpc.streams import Stream
 from mirabel.box.serving.grpc.translation import ROUTES, STREAMING_METHOD
 from mirabel.box.serving.http import HttpError
 
-_PREFACE_START, _PREFACE_BYTES = b"PRI ", 24
-_FRAME_HEADER_BYTES = 9
+_PREFACE_START = http2.PREFACE[:4]
 _METHODS = {f"/inference.GRPCInferenceService/{name}".encode(): name for name in ROUTES}
 _TIME_SLICE_S = 0.0005
-# A request that flow control or the stream limit kept in the client would look young when it is
-# already late, so both are far above what a box can answer within a deadline.
-_WINDOW_BYTES, _STREAM_COUNT_MAX = 1 << 30, 8192
-_FRAME_BYTES_MAX = 16 << 10
-_CONFIGURATION = H2Configuration(
-    client_side=False,
-    validate_outbound_headers=False,
-    normalize_outbound_headers=False,
-    validate_inbound_headers=False,
-    normalize_inbound_headers=False,
-)
-
-
-class _Session(H2Connection):
-    MAX_CLOSED_STREAMS = 1024  # the default would keep 7 MB for each camera
 
 
 class NewConnection(Connection):
@@ -63,27 +42,15 @@ class NewConnection(Connection):
 
 class GrpcConnection(Connection):
     _engine: InferenceEngine
-    session: H2Connection
 
     def start_session(self, now_s: float) -> None:
-        self.session = session = _Session(_CONFIGURATION)
-        settings = {
-            SettingCodes.INITIAL_WINDOW_SIZE: _WINDOW_BYTES,
-            SettingCodes.MAX_CONCURRENT_STREAMS: _STREAM_COUNT_MAX,
-            SettingCodes.MAX_FRAME_SIZE: _FRAME_BYTES_MAX,
-            SettingCodes.MAX_HEADER_LIST_SIZE: self._pool.settings.header_bytes_max,
-        }
-        session.local_settings = Settings(client=False, initial_values=settings)
-        session.max_inbound_frame_size = _FRAME_BYTES_MAX
-        session.decoder.max_header_list_size = self._pool.settings.header_bytes_max
-        session.initiate_connection()
-        session.increment_flow_control_window(_WINDOW_BYTES)
+        self.session = http2.Session(self._pool.settings.header_bytes_max)
         self._limits = get_message_limits(self._pool)
         self._streams: dict[int, Stream] = {}
         self._receiving_streams: dict[Stream, float] = {}  # since when, the oldest first
         self._unparsed_stream: Stream | None = None  # its input may hold a complete message
         self._stream_input_bytes = 0
-        self._has_preface = self._has_ended_session = False
+        self._error_code: int | None = http2.NO_ERROR  # None once GOAWAY has named it
         self._frame_started_at_s = math.inf  # of the incomplete frame
         self._handle_requests(now_s)
 
@@ -101,11 +68,13 @@ class GrpcConnection(Connection):
             return
         streams = self._streams.values()
         is_finished = self._is_closing and not any(stream.pending_count for stream in streams)
-        if is_finished and not self._has_ended_session:
-            self._has_ended_session = True
+        if is_finished and self._error_code is not None:
             self._discard_streams()
-            self.session.close_connection()
-        if (data := self.session.data_to_send()) and not self._is_shut_down:
+            self.session.send_goaway(self._error_code)
+            self._error_code = None
+        if self.session.output:
+            data = bytes(self.session.output)
+            self.session.output.clear()
             self._send_plaintext(data)
         if is_finished:
             self._shut_down()
@@ -130,15 +99,40 @@ class GrpcConnection(Connection):
             super().check_timeouts(now_s)
 
     def close(self) -> None:
-        if not self._is_closed:
-            self._discard_streams()
-            super().close()
-            # A session refers to itself, and the server never runs a full collection.
-            self._pool.loop.defer(vars(self.session).clear)
+        self._discard_streams()
+        super().close()
 
     def remove_stream(self, stream: Stream) -> None:
         self._streams.pop(stream.id, None)
+        self.session.remove_stream(stream.id)
         self._discard_stream_input(stream)
+
+    def open_stream(self, stream_id: int, path: bytes) -> None:
+        stream = Stream(self._pool, self, stream_id, _METHODS.get(path, ""))
+        self._streams[stream_id] = stream
+        if not stream.method:
+            stream.end_input(HttpError(501, f"unknown method {path[:128].decode('latin-1')!r}"))
+        elif stream.method != STREAMING_METHOD:
+            self._receiving_streams[stream] = self.read_at_s
+
+    def receive_data(self, stream_id: int, data: bytearray, is_last: bool) -> None:
+        if stream := self._streams.get(stream_id):
+            stream.has_input_ended |= is_last
+            if stream.accepts_messages:
+                if stream.input:
+                    stream.input += data
+                else:
+                    stream.input = data
+                self._stream_input_bytes += len(data)
+                self._unparsed_stream = stream
+
+    def resume_stream(self, stream_id: int) -> None:
+        if (stream := self._streams.get(stream_id)) and stream.blocked_at_s < math.inf:
+            stream.send_output()
+
+    def cancel_stream(self, stream_id: int) -> None:
+        if stream := self._streams.get(stream_id):
+            stream.discard()
 
     def _handle_requests(self, now_s: float) -> None:
         # The kernel stamps only the newest bytes of a read, so a shared connection is read at once.
@@ -150,9 +144,9 @@ class GrpcConnection(Connection):
                     self._is_paused = True
                     self._pool.loop.defer(self._resume)
                     break
-        except ProtocolError:  # `flush` sends the GOAWAY frame
-            self._discard_streams()
-            self._is_closing = True
+        except http2.ProtocolError:
+            self._error_code = http2.PROTOCOL_ERROR
+            self.refuse(HttpError(400, "malformed HTTP/2 frame"))
         if not self._is_closing:
             started_at_s = next(iter(self._receiving_streams.values()), math.inf)
             self._transfer_started_at_s = min(started_at_s, self._frame_started_at_s)
@@ -162,52 +156,12 @@ class GrpcConnection(Connection):
             self._pool.limit_buffered_bytes()
 
     def _read_frame(self, now_s: float) -> bool:
-        """Return whether there was a complete frame. One at a time keeps the time slice short."""
-        buffer, byte_count = self._reader.buffer, _PREFACE_BYTES
-        if self._has_preface:
-            byte_count = _FRAME_HEADER_BYTES + int.from_bytes(buffer[:3])
-        if byte_count > _FRAME_HEADER_BYTES + _FRAME_BYTES_MAX:
-            raise ProtocolError
-        if len(buffer) < byte_count:
-            if buffer:
-                self._frame_started_at_s = min(self._frame_started_at_s, now_s)
-            return False
-        frame, self._has_preface, self._frame_started_at_s = buffer[:byte_count], True, math.inf
-        del buffer[:byte_count]
-        for event in self.session.receive_data(frame):
-            self._handle_event(event, now_s)
-        return True
-
-    def _handle_event(self, event: events.Event, now_s: float) -> None:
-        stream = self._streams.get(getattr(event, "stream_id", 0))
-        if isinstance(event, events.DataReceived):
-            self.session.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
-            if stream and stream.accepts_messages:
-                stream.input += event.data
-                self._stream_input_bytes += len(event.data)
-                self._unparsed_stream = stream
-        elif isinstance(event, events.RequestReceived):
-            self._open_stream(event, now_s)
-        elif isinstance(event, events.StreamEnded) and stream:
-            stream.has_input_ended, self._unparsed_stream = True, stream
-        elif isinstance(event, events.StreamReset) and stream:
-            stream.discard()
-        elif isinstance(event, events.WindowUpdated | events.RemoteSettingsChanged):
-            for candidate in [stream] if stream else list(self._streams.values()):
-                if candidate.blocked_at_s < math.inf:
-                    candidate.send_output()
-        elif isinstance(event, events.ConnectionTerminated):
-            self.close()
-
-    def _open_stream(self, event: events.RequestReceived, now_s: float) -> None:
-        path = dict(event.headers).get(b":path", b"")
-        stream = Stream(self._pool, self, event.stream_id, _METHODS.get(path, ""))
-        stream.has_input_ended = event.stream_ended is not None
-        self._streams[stream.id] = stream
-        if not stream.method:
-            stream.end_input(HttpError(501, f"unknown method {path[:128].decode('latin-1')!r}"))
-        elif stream.method != STREAMING_METHOD:
-            self._receiving_streams[stream] = now_s
+        """Return whether there was a complete frame."""
+        if is_complete := self.session.read_frame(self._reader.buffer, self):
+            self._frame_started_at_s = math.inf
+        elif self._reader.buffer:
+            self._frame_started_at_s = min(self._frame_started_at_s, now_s)
+        return is_complete
 
     def _start_call(self, now_s: float) -> bool:
         """Return whether there was a complete message."""

@@ -1,29 +1,29 @@
 """One HTTP/2 stream: gRPC's message framing, flow control and status."""
 
+import functools
 import logging
 import math
 import time
 from typing import Protocol, cast
 from urllib.parse import quote
 
-from h2.connection import H2Connection
-
 from mirabel.box.serving.connection import Connection, ConnectionPool
+from mirabel.box.serving.grpc import http2
 from mirabel.box.serving.grpc.translation import STREAMING_METHOD, translate_reply
 from mirabel.box.serving.http import HttpError, RequestHead
 
 logger = logging.getLogger(__name__)
 
 _PREFIX_BYTES = 5  # a message's compression flag and length
-_HEADERS = [(b":status", b"200"), (b"content-type", b"application/grpc")]
-_STATUS_CODES = {400: 3, 404: 5, 408: 4, 413: 8, 501: 12, 503: 14, 504: 4}  # by HTTP status
+_HEADERS = {":status": "200", "content-type": "application/grpc"}
+_HEADER_BLOCK = http2.encode_headers(_HEADERS)
+_STATUS_CODES = {200: 0, 400: 3, 404: 5, 408: 4, 413: 8, 501: 12, 503: 14, 504: 4}  # by HTTP status
 _INTERNAL_STATUS_CODE = 13
 _ERROR_LENGTH_MAX = 512  # clients refuse trailers above 8 KiB
-_CANCEL = 8  # an error code of RST_STREAM
 
 
 class Transport(Protocol):
-    session: H2Connection
+    session: http2.Session
     has_unsent_version: bool
 
     def remove_stream(self, stream: "Stream") -> None: ...
@@ -54,7 +54,7 @@ class Stream:
         self._pool = pool
         self._transport = transport
         self._output = bytearray()
-        self._status = [(b"grpc-status", b"0")]
+        self._error = (200, "")  # its HTTP status and message
         self._has_sent_headers = self._is_removed = False
 
     def take_message(self, limits: RequestHead) -> tuple[bytearray, bool] | None:
@@ -82,7 +82,7 @@ class Stream:
     def can_send_at_once(self, byte_count: int) -> bool:
         if self._is_removed or self._output:
             return False
-        window_bytes = self._transport.session.local_flow_control_window(self.id)
+        window_bytes = self._transport.session.get_send_window(self.id)
         return byte_count <= window_bytes and self._transport.can_send_at_once(byte_count)
 
     def send_reply(self, request_id: str, reply: bytes) -> None:
@@ -109,25 +109,23 @@ class Stream:
             return
         session, output = self._transport.session, self._output
         if output and not self._has_sent_headers:
-            session.send_headers(self.id, _HEADERS)
+            session.send_headers(self.id, _HEADER_BLOCK)
             self._has_sent_headers = True
-        while output and (window_bytes := session.local_flow_control_window(self.id)) > 0:
-            data = bytes(output[: min(window_bytes, session.max_outbound_frame_size)])
-            session.send_data(self.id, data)
-            del output[: len(data)]
-            self._pool.unsent_bytes -= len(data)
+        if output and (sent_bytes := session.send_data(self.id, output)):
+            del output[:sent_bytes]
+            self._pool.unsent_bytes -= sent_bytes
             self._transport.has_unsent_version = True
         self._record_blocking()
         if not (output or self.pending_count or self.accepts_messages or self._is_removed):
-            trailers = self._status if self._has_sent_headers else _HEADERS + self._status
-            session.send_headers(self.id, trailers, end_stream=True)
+            trailers = _encode_trailers(*self._error, self._has_sent_headers)
+            session.send_headers(self.id, trailers, is_last=True)
             if not self.has_input_ended:
-                session.reset_stream(self.id)
+                session.reset_stream(self.id, http2.NO_ERROR)
             self.discard()
 
     def close(self) -> None:
         """Cancel the call, whose client does not read its responses."""
-        self._transport.session.reset_stream(self.id, _CANCEL)
+        self._transport.session.reset_stream(self.id, http2.CANCEL)
         self.discard()
         self._transport.flush()
 
@@ -147,6 +145,12 @@ class Stream:
             self.blocked_at_s = math.inf
 
     def _set_error(self, error: HttpError) -> None:
-        code = _STATUS_CODES.get(error.status, _INTERNAL_STATUS_CODE)
-        message = quote(str(error)[:_ERROR_LENGTH_MAX], safe=" '(),:;=[]")
-        self._status = [(b"grpc-status", b"%d" % code), (b"grpc-message", message.encode())]
+        self._error = error.status, str(error)[:_ERROR_LENGTH_MAX]
+
+
+@functools.lru_cache(maxsize=32)
+def _encode_trailers(http_status: int, message: str, has_sent_headers: bool) -> bytes:
+    trailers = {"grpc-status": str(_STATUS_CODES.get(http_status, _INTERNAL_STATUS_CODE))}
+    if message:
+        trailers["grpc-message"] = quote(message, safe=" '(),:;=[]")
+    return http2.encode_headers(trailers if has_sent_headers else _HEADERS | trailers)
