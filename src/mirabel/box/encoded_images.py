@@ -19,6 +19,7 @@ from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa:
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets import jpeg, jpeg_padding, png
 from mirabel.learning.datasets.images import (
+    TURNED_ORIENTATIONS,
     check_pixel_count,
     decode_colour_jpeg,
     decode_image,
@@ -99,6 +100,16 @@ class EncodedImages:
         self._files.append(file)
         resize_ns = 300_000 + 25 * math.prod(self._input_shape[:2]) + 120 * file.height
         self.decode_s += 1e-9 * (resize_ns + file.decode_ns)
+
+    def list_sizes(self) -> list[tuple[int, int]]:
+        """Return each upright image's width and height."""
+        return [
+            (file.height, file.width)
+            if (file.exif or file.xmp or file.texts)
+            and _read_orientation(file) in TURNED_ORIENTATIONS
+            else (file.width, file.height)
+            for file in self._files
+        ]
 
     def decode_rows(self) -> bytes:
         rows = []

@@ -19,6 +19,7 @@ from mirabel.learning.fitting.initial_model import (
 )
 from mirabel.learning.fitting.reproducibility import check_reproducibility
 from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.model.detections import list_classes
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model, PreparedModel
 from mirabel.learning.model.quality import Assessment
@@ -30,6 +31,7 @@ _KINDS: dict[str, TaskKind] = {
     "classification": "classification",
     "count": "count",
     "multi-label": "multi_label",
+    "detection": "detection",
 }
 _IMAGE_SIZE_PATTERN = re.compile(r"([0-9]{1,4})(?:x([0-9]{1,4})(?:x([134]))?)?")
 _LISTED_ITEM_COUNT_MAX = 12
@@ -120,11 +122,14 @@ def _describe_labels(task: TaskSpec, labels: Array) -> str:
     if task.kind == "multi_label":
         counts = [np.count_nonzero(labels >> index & 1) for index in range(task.class_count)]
     else:
-        counts = np.bincount(labels, minlength=task.class_count).tolist()
+        classes = list_classes(labels) if task.kind == "detection" else labels
+        counts = np.bincount(classes, minlength=task.class_count).tolist()
     names = [repr(name) for name in task.class_names] or range(task.class_count)
     items = [f"{name}: {count:,}" for name, count in zip(names, counts, strict=True)]
     if task.kind == "multi_label":
         items.insert(0, f"no class: {np.count_nonzero(labels == 0):,}")
+    elif task.kind == "detection":
+        items.insert(0, f"no object: {np.count_nonzero(labels == 0):,}")
     return _join_items(items)
 
 

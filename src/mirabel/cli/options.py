@@ -24,7 +24,8 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 DatasetOption = Annotated[
     Path | None,
     typer.Option(
-        "--dataset", help="A CSV file that lists images, a directory of images, or an .npz file."
+        "--dataset",
+        help="A CSV or COCO file that lists images, a directory of images, or an .npz file.",
     ),
 ]
 TaskOption = Annotated[
@@ -33,7 +34,7 @@ TaskOption = Annotated[
         "--task",
         metavar="COLUMN[=KIND]",
         help="A column of the CSV file to learn: classification (the default), count or "
-        "multi-label. Repeatable. Default: every column.",
+        "multi-label. NAME=detection reads a COCO file. Repeatable. Default: every column.",
     ),
 ]
 ImageSizeOption = Annotated[

@@ -12,7 +12,8 @@ from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import Array, FloatArray
-from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model, PreparedModel
+from mirabel.learning.model.detections import attach_image_size
+from mirabel.learning.model.model import Model, PreparedModel
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +33,11 @@ class LoadedModel(NamedTuple):
     worker_count: int = 1  # with several, `prepared` runs a batch on one thread
 
 
-class Inference(msgspec.Struct, gc=False):
+class _DecodedImages(msgspec.Struct, gc=False, kw_only=True):
+    image_sizes: Sequence[tuple[int, int]] = ()  # only for a model with a detection task
+
+
+class Inference(_DecodedImages, gc=False):
     task_indices: tuple[int, ...]
     row_count: int
     arrival_s: float
@@ -72,6 +77,8 @@ def decode_images(model: Model, requests: Sequence[Inference]) -> None:
             request.images = None
             try:
                 request.inputs = images.decode_rows()
+                if model.detectors:
+                    request.image_sizes = images.list_sizes()
             except InputError as error:
                 request.inputs = bytes(request.row_count * model.spec.input_bytes)
                 request.error = str(error)
@@ -120,15 +127,29 @@ def _predict_pairs(
     answers = prepared.model.decide_labels(probabilities, task_indices)
     if not math.isfinite(np.add.reduce(probabilities, axis=None)):
         answers[~np.isfinite(probabilities).all(axis=1)] = NOT_FINITE
-    return probabilities, answers.tolist()
+    labels: list[int] = answers.tolist()
+    if prepared.model.detectors:
+        _attach_image_sizes(prepared.model, requests, labels)
+    return probabilities, labels
+
+
+def _attach_image_sizes(model: Model, requests: Sequence[Inference], labels: list[int]) -> None:
+    start, input_size = 0, (model.spec.input_shape[1], model.spec.input_shape[0])
+    for request in requests:
+        for task_index in request.task_indices:
+            if task_index in model.detectors:
+                sizes = request.image_sizes or [input_size] * request.row_count
+                for pair, (width, height) in enumerate(sizes, start):
+                    if labels[pair] != NOT_FINITE:
+                        labels[pair] = attach_image_size(labels[pair], width, height)
+            start += request.row_count
 
 
 def _find_classes(
     prepared: PreparedModel, inputs: Array, requests: Sequence[Inference]
 ) -> list[int]:
     """With cold caches, this loop is cheaper than the dozen NumPy functions of a softmax."""
-    all_logits = prepared.compute_features(inputs).dot(prepared.weights[HEAD_WEIGHT])
-    all_logits += prepared.weights[HEAD_BIAS]
+    all_logits = prepared.model.compute_logits(prepared.weights, prepared.compute_features(inputs))
     logits_by_row, columns, labels, end = all_logits.tolist(), prepared.model.head_slices, [], 0
     for request in requests:
         rows = logits_by_row[end : (end := end + request.row_count)]

@@ -53,6 +53,7 @@ class LabelWrite(msgspec.Struct, gc=False, eq=False):
     variant: int
     token_hash: int = 0
     state: WriteState = "waiting"
+    answers: Sequence[int] = ()  # a repeated label's boxes need the sizes of their images
     is_reported: bool = False  # a reply has counted it as accepted
 
     @property

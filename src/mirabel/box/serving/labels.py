@@ -3,11 +3,12 @@
 import functools
 import reprlib
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
+from mirabel.box.serving.detections import encode_box_labels
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body, encode_reply
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, decode_json, predict_scan_duration
 from mirabel.box.serving.jobs import Steps, wait_for
@@ -25,6 +26,7 @@ from mirabel.box.storage.recent_answers import (
     AnsweredRequest,
     RecentAnswers,
 )
+from mirabel.learning.model.detections import INT64_MAX, split_image_size
 from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # labels per search of the stored frames
@@ -140,7 +142,8 @@ class LabelEndpoint:
                 if request_id and (hash_id(request_id), task_index) in self._writes:
                     return False
                 count_min = self._class_counts_min.get(task_index)
-                labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
+                given = answer.get_answers(task_index)
+                labels = _encode_labels(entry, tasks[task_index], count_min, given)
                 matches[key] = (request_id, answer, labels)
         except HttpError:
             return False
@@ -196,9 +199,17 @@ class LabelEndpoint:
                     _require_model(has_model)
                     counts["unknown"] += 1
                     continue
+                given: Sequence[int] = range(answer.row_count)  # only boxes need their values
+                if isinstance(answer, LabelWrite):
+                    given = answer.answers
+                elif tasks[task_index].kind == "detection":
+                    if isinstance(rows := (yield from self._read_rows(answer, task_index)), str):
+                        counts[rows] += 1
+                        continue
+                    given = rows[1]
                 try:
                     count_min = self._class_counts_min.get(task_index)
-                    labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
+                    labels = _encode_labels(entry, tasks[task_index], count_min, given)
                 except HttpError:
                     # A stored task and row count may be damaged, unless the checksum holds.
                     if isinstance(answer, StoredAnswer):
@@ -248,7 +259,7 @@ class LabelEndpoint:
                 self._shared_state.record_label(
                     inputs[row * row_bytes : (row + 1) * row_bytes],
                     write.task_index,
-                    label,
+                    label & INT64_MAX,  # the alarms only compare labels with each other
                     write.is_wrong[row],
                     write.version,
                     write.variant,
@@ -383,10 +394,14 @@ class LabelEndpoint:
     ) -> LabelWrite | None:
         """Return None if the queue is full."""
         (token_hash, task_index), (inputs, answers) = key, rows
-        is_wrong = list(map(self._get_tasks()[task_index].is_wrong, answers, labels))
+        task, values = self._get_tasks()[task_index], answers
+        if task.kind == "detection":
+            values = [split_image_size(answer)[0] for answer in answers]
+        is_wrong = list(map(task.is_wrong, values, labels))
         source = answer.record if isinstance(answer, StoredAnswer) else answer
         provenance = (source.version, source.variant, token_hash)
         write = LabelWrite(request_id, task_index, inputs, labels, is_wrong, *provenance)
+        write.answers = answers
         if not self._queue.add_write(write):
             return None
         for write_key in _list_write_keys(write):
@@ -418,13 +433,15 @@ def _list_write_keys(write: LabelWrite) -> list[_WriteKey]:
 
 
 def _encode_labels(
-    entry: _Label, task: TaskSpec, class_count_min: int | None, row_count: int
+    entry: _Label, task: TaskSpec, class_count_min: int | None, answers: Sequence[int]
 ) -> list[int]:
     """Return one label per row. A request of one row may omit the outer list."""
     if len(entry.label) > JSON_STEP_BYTES:
         raise _create_error(entry, f"the label exceeds {JSON_STEP_BYTES} bytes")
     try:
-        value = _VALUE_DECODER.decode(entry.label)
+        if task.kind == "detection":
+            return encode_box_labels(entry.label, task, answers)
+        value, row_count = _VALUE_DECODER.decode(entry.label), len(answers)
         is_per_row = isinstance(value, list) and (
             task.kind != "multi_label" or (value and isinstance(value[0], list))
         )

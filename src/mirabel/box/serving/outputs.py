@@ -23,6 +23,11 @@ _PAIR_S, _LOGIT_S, _HEAD_WEIGHT_S, _JSON_ELEMENT_S = 1e-6, 4e-8, 6e-11, 1.6e-7
 _OUTPUT_MIN_S = 1e-5  # less is part of every request's cost, and so of the measured speed
 # A JSON number with its comma; a reply's head, provenance and escaped id.
 _JSON_ELEMENT_BYTES_MAX, _ENVELOPE_BYTES_MAX = 26, 8192
+_DETECTION_TENSORS: dict[str, tuple[str, tuple[int, ...]]] = {
+    "boxes": ("FP32", (-1, 4)),
+    "scores": ("FP32", (-1,)),
+    "classes": ("INT64", (-1,)),
+}
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -52,6 +57,8 @@ def list_outputs(spec: ModelSpec, model_name: str) -> list[Output]:
                     else {"probabilities": ("FP32", classes)}
                 ),
             }
+            if task.kind == "detection":
+                tensors = _DETECTION_TENSORS
             for name, types in tensors.items():
                 outputs.append(Output(prefix + name, index, *types, task.kind == "classification"))
     if not outputs:
@@ -97,7 +104,7 @@ class Layout:
         self._pack_labels = struct.Struct(f"<{row_count}q").pack
         self._outputs, tensors = [], []
         for output, is_binary in outputs.items():
-            column_count = output.row_shape[0] if output.row_shape else 1
+            column_count = max(output.row_shape[0], 0) if output.row_shape else 1
             offset = self.task_indices.index(output.task_index) * row_count
             self._outputs.append((output.datatype, offset, column_count, is_binary))
             self.output_s += 0.0 if is_binary else _JSON_ELEMENT_S * row_count * column_count
@@ -127,7 +134,7 @@ class Layout:
         if self.class_format:
             labels = result.labels[first_pair : first_pair + self.pair_count]
             text = self.class_format % (provenance, _encode_json(request_id), *labels)
-            return _encode_head(len(text), 0) + text
+            return encode_answer_head(len(text), 0) + text
         parts, binary, index = self._parts.copy(), b"", 5
         parts[1], parts[3] = provenance, _encode_json(request_id)
         for datatype, offset, column_count, is_binary in self._outputs:
@@ -148,11 +155,11 @@ class Layout:
                 parts[index] = data
                 index += 2
         text = b"".join(parts)
-        return _encode_head(len(text), len(binary)) + text + binary
+        return encode_answer_head(len(text), len(binary)) + text + binary
 
 
 @functools.lru_cache(maxsize=1024)
-def _encode_head(json_bytes: int, binary_bytes: int) -> bytes:
+def encode_answer_head(json_bytes: int, binary_bytes: int) -> bytes:
     if not binary_bytes:
         return encode_head(200, json_bytes)
     header = f"Inference-Header-Content-Length: {json_bytes}\r\n"

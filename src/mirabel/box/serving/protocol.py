@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from mirabel.box.cameras import CameraTable
+from mirabel.box.serving.detections import DetectionLayout
 from mirabel.box.serving.http import Body, HttpError
 from mirabel.box.serving.inputs import (
     JSON_STEP_BYTES,
@@ -216,7 +217,8 @@ class RequestDecoder:
             if len(self._layouts) >= _LAYOUT_COUNT_MAX:
                 self._layouts.clear()
             outputs = self._select_outputs(request.outputs or (), is_binary)
-            layout = self._layouts[key] = Layout(
+            has_boxes = any(output.task_index in self.model.detectors for output in outputs)
+            layout = self._layouts[key] = (DetectionLayout if has_boxes else Layout)(
                 self.model, self.model_name, tensor.shape[0], outputs
             )
         return layout

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.box.storage.hash_index import HashIndex
+from mirabel.learning.model.detections import join_wide_labels
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +29,7 @@ FORMAT_1_INDEX_SUFFIX = ".index"
 RECORD_CHARGE_BYTES = 256
 SET_CLOCK_MIN_S = 978_307_200.0  # the year 2001; a clock that was never set starts in 1970 or 2000
 
+_WIDE_ANSWER_BYTES_MAX = 16 << 20  # bounds the read of a damaged record
 _HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the first record
 _RECORD, _FORMAT_1_RECORD = struct.Struct("<QBbHqqqIQ"), struct.Struct("<QBbHqqqI")
 _FORMATS = {INDEX_SUFFIX: (4, _RECORD), FORMAT_1_INDEX_SUFFIX: (1, _FORMAT_1_RECORD)}
@@ -146,8 +148,11 @@ class Segment:
             if 0 <= record.inputs_offset <= record.answers_offset - input_bytes <= file_bytes:
                 inputs = os.pread(file.fileno(), input_bytes, record.inputs_offset)
                 answers = os.pread(file.fileno(), 8 * record.row_count, record.answers_offset)
-                if record.compute_checksum(zlib.crc32(inputs), answers) == record.checksum:
-                    return inputs, np.frombuffer(answers, "<i8").tolist()
+                values = np.frombuffer(answers, "<i8", len(answers) // 8).tolist()
+                wide_bytes = min(-sum(min(value, 0) for value in values), _WIDE_ANSWER_BYTES_MAX)
+                wide = os.pread(file.fileno(), wide_bytes, record.answers_offset + len(answers))
+                if record.compute_checksum(zlib.crc32(inputs), answers + wide) == record.checksum:
+                    return inputs, join_wide_labels(values, wide)
         return None
 
     def load_index(self, duration_max_s: float) -> None:

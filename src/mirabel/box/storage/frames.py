@@ -15,7 +15,6 @@ import logging
 import math
 import os
 import shutil
-import struct
 import time
 import zlib
 from collections.abc import Callable, Iterable, Sequence
@@ -37,6 +36,7 @@ from mirabel.box.storage.label_tokens import hash_id, hash_token
 from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
 from mirabel.common.files import sync_directory
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
+from mirabel.learning.model.detections import pack_labels
 
 logger = logging.getLogger(__name__)
 
@@ -317,11 +317,10 @@ class FrameStore:
 
     def _append_request(self, request: AnsweredRequest, id_hash: int, token_hash: int) -> None:
         data, row_count = bytearray(request.inputs), request.row_count
-        record_bytes = 8 * row_count + RECORD_CHARGE_BYTES
-        self._free_space(len(data) + len(request.task_indices) * record_bytes)
+        parts = [pack_labels(request.get_answers(index)) for index in request.task_indices]
+        self._free_space(len(data) + sum(len(part) + RECORD_CHARGE_BYTES for part in parts))
         segment, records, inputs_checksum = self._get_open_segment(), [], zlib.crc32(data)
-        for task_index in request.task_indices:
-            answers = struct.pack(f"<{row_count}q", *request.get_answers(task_index))
+        for task_index, answers in zip(request.task_indices, parts, strict=True):
             offsets = (segment.data_bytes, segment.data_bytes + len(data))
             fields = (id_hash, task_index, request.variant, row_count, request.version, *offsets)
             checksum = Record(*fields, 0, token_hash).compute_checksum(inputs_checksum, answers)

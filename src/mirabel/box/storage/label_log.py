@@ -23,10 +23,12 @@ import numpy as np
 import safetensors.numpy
 
 from mirabel.common.files import remove_obsolete_file, sync_directory
+from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.unused_labels import UsedLabels
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
+_NARROW_FORMAT_VERSION = 3  # of a record with no list of boxes, which release 0.4.0 can read
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
@@ -330,14 +332,21 @@ def pack_record(
     input_shape: tuple[int, ...],
 ) -> bytes:
     """Return a safetensors file. The library would need an array for each column."""
-    header, pack = _describe_record(len(rows), len(keys), input_dtype, input_shape)
-    values = sum(zip(*rows, strict=True), ())
-    return header + pack(FORMAT_VERSION, wall_time_s, *keys, *values) + inputs
+    tasks, labels, *others = zip(*rows, strict=True)
+    values, wide = split_wide_labels(labels)
+    header, pack = _describe_record(len(rows), len(keys), input_dtype, input_shape, len(wide))
+    version = FORMAT_VERSION if wide else _NARROW_FORMAT_VERSION
+    columns = pack(version, wall_time_s, *keys, *tasks, *values, *sum(others, ()))
+    return header + columns + inputs + wide
 
 
 @functools.lru_cache(maxsize=64)
 def _describe_record(
-    row_count: int, key_count: int, input_dtype: np.dtype[Any], input_shape: tuple[int, ...]
+    row_count: int,
+    key_count: int,
+    input_dtype: np.dtype[Any],
+    input_shape: tuple[int, ...],
+    wide_bytes: int,
 ) -> tuple[bytes, Callable[..., bytes]]:
     """Return the header, and a function that packs every tensor but the inputs."""
     tensors, codes, offset = {}, "<", 0
@@ -357,6 +366,9 @@ def _describe_record(
     shape, datatype = [row_count, *input_shape], _INPUT_DATATYPES[input_dtype.name]
     offsets = (offset, offset + math.prod(shape) * input_dtype.itemsize)
     tensors["inputs"] = {"dtype": datatype, "shape": shape, "data_offsets": offsets}
+    if wide_bytes:
+        offsets = (offsets[1], offsets[1] + wide_bytes)
+        tensors["wide_labels"] = {"dtype": "U8", "shape": [wide_bytes], "data_offsets": offsets}
     text = msgspec.json.encode(tensors)
     return struct.pack("<Q", len(text)) + text, struct.Struct(codes).pack
 
@@ -370,6 +382,9 @@ def _decode_record(body: bytes) -> LabelRecord | None:
     if format_version == 1:
         arrays["is_wrong"] = arrays.pop("probabilities").argmax(axis=1) != arrays["labels"]
         arrays["variants"] = np.zeros(len(arrays["labels"]), np.int8)
+    if (wide := arrays.pop("wide_labels", None)) is not None:
+        labels = join_wide_labels(arrays["labels"].tolist(), wide.tobytes())
+        arrays["labels"] = np.array(labels, object)
     round_number = int(arrays.pop("round")[0]) if "round" in arrays else None
     wall_time_s = arrays.pop("wall_time_s")[0]
     keys = arrays.pop("keys", np.empty(0, np.uint64)).tolist()

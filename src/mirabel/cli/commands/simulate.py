@@ -141,6 +141,9 @@ def compose_frames(
         typer.Option(help="The parts share no photograph."),
     ] = "training",
     drift: Annotated[str | None, typer.Option(help="Such as night, rain or fog.")] = None,
+    has_boxes: Annotated[
+        bool, typer.Option("--boxes", help="Add the detection task `objects`.")
+    ] = False,
 ) -> None:
     """Write labelled frames that are mosaics of photographs, as in the scenario `photographs`."""
     import numpy as np
@@ -157,7 +160,7 @@ def compose_frames(
         raise InputError(f"--count {frame_count}: a dataset holds {count_max} frames of {side} px")
     if output_path.resolve() == dataset_file.resolve():
         raise InputError(f"{output_path}: OUTPUT is PHOTOGRAPHS, which it would replace")
-    source = MosaicSource(dataset_file, side, seed=0)
+    source = MosaicSource(dataset_file, side, seed=0, has_boxes=has_boxes)
     parts = {"training": Part.VERSION_1, "validation": Part.VALIDATION}
     data = draw_part(source, parts.get(part, Part.LABELLED_REQUESTS), frame_count)
     if drift is not None:

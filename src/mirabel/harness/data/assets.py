@@ -52,7 +52,7 @@ def prepare_assets(
     spec, step_count = examples.spec, settings.initial_step_count
     if settings.model is not None:
         spec = msgspec.structs.replace(spec, factory=settings.model)
-    model = load_model(spec)
+    spec = (model := load_model(spec)).spec
     if validation_file is not None:
         read_dataset_for_model(validation_file, spec)  # fails before the slow training
     digests = _compute_architecture_digests(model)

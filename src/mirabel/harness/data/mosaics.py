@@ -15,6 +15,7 @@ from PIL import Image
 
 from mirabel.harness.data.drawing import Pixels
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import encode_boxes
 from mirabel.learning.model.spec import TaskSpec
 
 CLASS_COUNT_MIN = 3
@@ -30,14 +31,18 @@ def count_counted_classes(photograph_task: TaskSpec) -> int:
     return round(_COUNTED_SHARE * photograph_task.class_count)
 
 
-def create_mosaic_tasks(photograph_task: TaskSpec) -> tuple[TaskSpec, ...]:
+def create_mosaic_tasks(photograph_task: TaskSpec, has_boxes: bool = False) -> tuple[TaskSpec, ...]:
     class_count, names = photograph_task.class_count, photograph_task.class_names
     counted = count_counted_classes(photograph_task)
-    return (
+    tasks = (
         TaskSpec("subject", class_count, class_names=names),
         TaskSpec("count", kind="count"),
         TaskSpec("companion", class_count - counted, class_names=names[counted:]),
     )
+    objects = (
+        TaskSpec("objects", class_count, kind="detection", class_names=names) if has_boxes else None
+    )
+    return (*tasks, objects) if objects else tasks
 
 
 @dataclass(frozen=True)
@@ -68,7 +73,9 @@ class MosaicComposer:
         self._side = side
         self._cell_side = math.ceil(side / 3)
 
-    def compose_frame(self, camera: Camera, generator: Generator) -> tuple[Pixels, list[int]]:
+    def compose_frame(
+        self, camera: Camera, generator: Generator, has_boxes: bool = False
+    ) -> tuple[Pixels, list[int]]:
         """Return a frame, and its label for each of `create_mosaic_tasks`."""
         class_count, counted = len(self._rows_by_class), self._counted_class_count
         labels = generator.integers([class_count, _SMALL_COUNT, class_count - counted]).tolist()
@@ -86,7 +93,14 @@ class MosaicComposer:
         ]
         for (x, y), class_index in zip(cells, small_classes, strict=True):
             canvas.paste(self._draw_photograph(class_index, cell, generator), (x * cell, y * cell))
-        return self._capture_frame(canvas, camera, generator), labels
+        offset = camera.offset + generator.uniform(-_VIBRATION_MAX, _VIBRATION_MAX, 2)
+        origin = np.rint(offset * self._side).astype(int).tolist()
+        if has_boxes:
+            corners = [(left, top, left + 2, top + 2), *((x, y, x + 1, y + 1) for x, y in cells)]
+            fractions = (cell * np.array(corners) - origin * 2) / self._side
+            classes = np.append(subject, small_classes)
+            labels.append(encode_boxes(fractions, np.ones(len(classes)), classes))
+        return self._capture_frame(canvas, camera, *origin), labels
 
     def _draw_photograph(self, class_index: int, side: int, generator: Generator) -> Image.Image:
         rows = self._rows_by_class[class_index]
@@ -95,9 +109,7 @@ class MosaicComposer:
         image = Image.fromarray(pixels[:, ::-1] if is_mirrored else pixels)
         return image.resize((side, side), Image.Resampling.BICUBIC)
 
-    def _capture_frame(self, canvas: Image.Image, camera: Camera, generator: Generator) -> Pixels:
-        offset = camera.offset + generator.uniform(-_VIBRATION_MAX, _VIBRATION_MAX, 2)
-        x, y = np.rint(offset * self._side).astype(int).tolist()
+    def _capture_frame(self, canvas: Image.Image, camera: Camera, x: int, y: int) -> Pixels:
         frame = canvas.crop((x, y, x + self._side, y + self._side))
         blurred = frame.reduce(2).resize(frame.size, Image.Resampling.BILINEAR)
         return np.asarray(Image.blend(blurred, frame, camera.sharpness).point(camera.levels))

@@ -10,7 +10,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -25,6 +25,7 @@ from mirabel.harness.events import ALL_TASKS, Drift, Surge
 from mirabel.harness.scenario import Distribution, Scenario
 from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.spec import ModelSpec
 
 UNDRIFTED = 0  # a distribution index
@@ -55,6 +56,15 @@ class ScenePools:
     rows_by_pool: dict[PoolKey, range]
     camera_count: int = 1  # box i has camera i modulo this
     jpeg_files: Sequence[memoryview] | None = None  # by row, if requests carry JPEG files
+    # Schedules hold INT64 labels, so a detection task's in `labels` is an index of this array.
+    box_lists: Array | None = None
+
+    def resolve_labels(self, labels: Array, task_indices: Array) -> Array:
+        """Return values of `labels` as a model's labels."""
+        if self.box_lists is None:
+            return labels
+        has_boxes = np.array([task.kind == "detection" for task in self.spec.tasks])[task_indices]
+        return np.where(has_boxes & (labels >= 0), self.box_lists.take(labels, mode="clip"), labels)
 
     def get_rows(
         self, route: int, distribution: Distribution | None, labelled: bool, box_index: int = 0
@@ -84,7 +94,10 @@ def load_pools(scenario: Scenario) -> ScenePools:
     )
     with np.load(directory / "index.npz") as index:
         labels, offsets = index["labels"], index["offsets"].tolist()
-        file_offsets = index["file_offsets"].tolist()
+        file_offsets, box_lists = index["file_offsets"].tolist(), None
+        if "box_values" in index:
+            values, content = index["box_values"].tolist(), index["box_bytes"].tobytes()
+            box_lists = np.array(join_wide_labels(values, content), object)
     dtype = np.uint8 if spec.input_datatype == "UINT8" else np.float32
     inputs = np.memmap(directory / "inputs", dtype, "r", shape=(len(labels), *spec.input_shape))
     rows = {key: range(offsets[index], offsets[index + 1]) for index, key in enumerate(plan)}
@@ -93,7 +106,7 @@ def load_pools(scenario: Scenario) -> ScenePools:
         content = memoryview((directory / "jpeg").read_bytes())
         files = [content[start:end] for start, end in itertools.pairwise(file_offsets)]
     # Indexing a plain array is much faster than indexing the memmap subclass.
-    return ScenePools(spec, np.asarray(inputs), labels, rows, source.camera_count, files)
+    return ScenePools(spec, np.asarray(inputs), labels, rows, source.camera_count, files, box_lists)
 
 
 def _check_scenario(scenario: Scenario, spec: ModelSpec) -> None:
@@ -106,6 +119,9 @@ def _check_scenario(scenario: Scenario, spec: ModelSpec) -> None:
         )
     if count > 0 and spec.input_name != "image":
         raise InputError(f"{source}: a drift needs images, but {scenario.data.source} has inputs")
+    has_tilt = any(item.name in TILT_DEGREES for item in scenario.list_distributions())
+    if has_tilt and any(task.kind == "detection" for task in spec.tasks):
+        raise InputError(f"{source}: a tilt would move the objects of a detection task's labels")
     if scenario.traffic.jpeg_size and spec.input_name != "image":
         raise InputError(f"{source}: jpeg_size needs images, but {scenario.data.source} has inputs")
 
@@ -193,9 +209,16 @@ def _create_pools(
                     pixels[:] = decode_image(content, pixels.shape)
             file.write(inputs.data)
             all_labels.append(labels)
+    labels, boxes = np.concatenate(all_labels), dict[str, Any]()
+    has_boxes = (labels >= 0) & [task.kind == "detection" for task in source.spec.tasks]
+    if has_boxes.any():
+        values, content = split_wide_labels(labels[has_boxes].tolist())
+        boxes = {"box_values": values, "box_bytes": np.frombuffer(content, np.uint8)}
+        labels[has_boxes] = np.arange(len(values))
     np.savez(
         directory / "index.npz",
-        labels=np.concatenate(all_labels),
+        **boxes,
+        labels=labels.astype(np.int64),
         offsets=np.cumsum([0, *map(len, all_labels)]),
         file_offsets=file_offsets,
     )

@@ -22,6 +22,7 @@ from mirabel.harness.data.scenes import SYNTHETIC_SPEC, render_scenes
 from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset
 from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import narrow_labels, pack_labels
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.spec import NO_LABEL, ModelSpec
 
@@ -47,6 +48,7 @@ class DataSettings(Settings, frozen=True):
     source: str = SYNTHETIC_SOURCE
     # The side in pixels of frames that are composed of the source's photographs.
     mosaic_size: Annotated[int, msgspec.Meta(ge=24, le=512)] | None = None
+    mosaic_boxes: bool = False  # adds the detection task `objects`: each photograph and its class
     model: str | None = None  # MODULE:FACTORY; the reference model by default
     weights: str | None = None  # version 1, or a checkpoint of its backbone
     precision: Literal["auto", "fp32", "int8"] | None = None  # of `weights`, as in `mirabel init`
@@ -128,7 +130,7 @@ class MosaicSource:
 
     camera_count = 8
 
-    def __init__(self, path: Path, side: int, seed: int) -> None:
+    def __init__(self, path: Path, side: int, seed: int, has_boxes: bool = False) -> None:
         # A photograph in a mosaic is at most two thirds of its side.
         options = DatasetOptions(image_shape=None if path.suffix == ".npz" else (side, side, 3))
         spec, data = read_dataset(path, options)
@@ -140,9 +142,9 @@ class MosaicSource:
                 f"{path}: the first task, {task.name}, is a {task.kind} with {task.class_count} "
                 f"classes; a mosaic needs a classification with at least {CLASS_COUNT_MIN}"
             )
-        self.spec = ModelSpec(create_mosaic_tasks(task), input_shape=(side, side, 3))
+        self.spec = ModelSpec(create_mosaic_tasks(task, has_boxes), input_shape=(side, side, 3))
         self.cache_key = f"{_compute_data_digests(data)} {self.spec} {seed}"
-        self._seed = seed
+        self._seed, self._has_boxes = seed, has_boxes
         generator, parts_by_class = np.random.default_rng(0), []
         for index in range(task.class_count):
             rows = generator.permutation(np.flatnonzero(data.labels[0] == index))
@@ -166,10 +168,10 @@ class MosaicSource:
         if camera_index is not None:
             camera = create_camera(np.random.default_rng([self._seed, camera_index]))
         inputs = np.empty((count, *self.spec.input_shape), np.uint8)
-        labels = np.empty((count, len(self.spec.tasks)), np.int64)
+        labels = np.empty((count, len(self.spec.tasks)), object if self._has_boxes else np.int64)
         for row in range(count):
             inputs[row], labels[row] = self._composers[part].compose_frame(
-                camera or create_camera(generator), generator
+                camera or create_camera(generator), generator, self._has_boxes
             )
         return inputs, labels
 
@@ -202,6 +204,8 @@ class ShuffledLabelSource:
 
 
 def open_source(settings: DataSettings, seed: int) -> Source:
+    if settings.mosaic_boxes and settings.mosaic_size is None:
+        raise InputError("data.mosaic_boxes needs data.mosaic_size")
     if fractions := settings.shuffled_label_fraction:
         if settings.mosaic_size is not None:
             raise InputError("data.shuffled_label_fraction is not valid with data.mosaic_size")
@@ -212,7 +216,9 @@ def open_source(settings: DataSettings, seed: int) -> Source:
             raise InputError("data.mosaic_size needs photographs; pass --dataset")
         return SyntheticSource(seed)
     if settings.mosaic_size is not None:
-        return MosaicSource(Path(settings.source), settings.mosaic_size, seed)
+        return MosaicSource(
+            Path(settings.source), settings.mosaic_size, seed, settings.mosaic_boxes
+        )
     return FileSource(Path(settings.source), seed)
 
 
@@ -225,18 +231,24 @@ def draw_part(source: Source, part: Part, count_per_task: int) -> LabelledData:
     task_count = len(source.spec.tasks)
     if isinstance(source, MosaicSource):
         inputs, labels = source.draw_examples(part, task_count, count_per_task)
-        return LabelledData(inputs, tuple(labels.T.copy()))
+        return _create_data(source.spec, inputs, labels)
     examples = [source.draw_examples(part, index, count_per_task) for index in range(task_count)]
     inputs, labels = map(np.concatenate, zip(*examples, strict=True))
     row_tasks = np.repeat(range(task_count), [len(task_inputs) for task_inputs, _ in examples])
+    is_own = row_tasks[:, None] == np.arange(task_count)
+    return _create_data(source.spec, inputs, np.where(is_own, labels, NO_LABEL))
+
+
+def _create_data(spec: ModelSpec, inputs: Array, labels: Array) -> LabelledData:
+    columns = zip(spec.tasks, labels.T.copy(), strict=True)
     return LabelledData(
-        inputs,
-        tuple(np.where(row_tasks == i, labels[:, i], NO_LABEL) for i in range(task_count)),
+        inputs, tuple(x if task.kind == "detection" else narrow_labels(x) for task, x in columns)
     )
 
 
 def _compute_data_digests(data: LabelledData) -> list[str]:
-    return [compute_digest(array.data.cast("B")) for array in (data.inputs, *data.labels)]
+    label_digests = [compute_digest(pack_labels(labels.tolist())) for labels in data.labels]
+    return [compute_digest(data.inputs.data.cast("B")), *label_digests]
 
 
 def _divide_rows(rows: Array) -> list[Array]:

@@ -1,6 +1,7 @@
 """The load generator's side of the box's HTTP interface."""
 
 import functools
+import itertools
 import re
 import secrets
 import struct
@@ -17,9 +18,12 @@ from mirabel.harness.history.requests import (
     STATUS_REFUSED,
 )
 from mirabel.harness.load.client import STATUS_INVALID_REPLY
+from mirabel.learning.model.detections import decode_boxes, encode_boxes
+from mirabel.learning.model.spec import TaskSpec
 
 METRICS_REQUEST = b"GET /metrics HTTP/1.1\r\nHost: box\r\n\r\n"
 _ID_DIGIT_COUNT = 16
+_BOX_OUTPUTS = ["boxes", "scores", "classes"]
 _DEVICE_TIME_PATTERN = re.compile(
     rb"^mirabel_box_(serving|training)_seconds_total (\S+)", re.MULTILINE
 )
@@ -37,7 +41,8 @@ class _Parameters(msgspec.Struct, frozen=True, gc=False):
 
 
 class _Output(msgspec.Struct, gc=False):
-    data: tuple[int | bool, ...]  # an index or a count, or a flag for each class
+    data: tuple[int | bool | float, ...]  # an index or a count, a flag for each class, or boxes
+    name: str = ""
 
 
 class _Answer(msgspec.Struct, gc=False):
@@ -76,8 +81,12 @@ class InferenceEncoder:
             shape = [1, *spec.input_shape]
             tensor = {"name": spec.input_name, "shape": shape, "datatype": spec.input_datatype}
         self._tensor = tensor
-        self._routes = [(name, ["label"]) for name in spec.task_names]
-        self._routes.append((ALL_TASKS, [f"{name}.label" for name in spec.task_names]))
+        self._routes = [
+            (task.name, _BOX_OUTPUTS if task.kind == "detection" else ["label"])
+            for task in spec.tasks
+        ]
+        all_names = [f"{task}.{name}" for task, names in self._routes for name in names]
+        self._routes.append((ALL_TASKS, all_names))
         self._templates: dict[tuple[int, int], bytes] = {}
 
     def encode_request(self, route: int, row: int, request_id: int) -> bytes:
@@ -108,7 +117,7 @@ class InferenceEncoder:
 
 
 def parse_reply(
-    status: int, body: bytes, request_id: int, task_count: int
+    status: int, body: bytes, request_id: int, task_count: int, image_size: tuple[int, int] = (1, 1)
 ) -> tuple[int, int, tuple[int, ...], str | None]:
     """Return the status, the version, the labels and the label token.
 
@@ -117,7 +126,10 @@ def parse_reply(
     try:
         if status == STATUS_ANSWERED:
             answer = _decode_answer(body)
-            version, labels = int(answer.model_version), _read_labels(bytes(answer.outputs))
+            version, labels = (
+                int(answer.model_version),
+                _read_labels(bytes(answer.outputs), image_size),
+            )
             if answer.id == str(request_id) and 0 <= version < 2**32 and len(labels) == task_count:
                 return status, version, labels, answer.parameters.label_token
         elif status != STATUS_REFUSED or _decode_refusal(body).error.startswith("refused: "):
@@ -128,11 +140,18 @@ def parse_reply(
 
 
 @functools.lru_cache(maxsize=4096)
-def _read_labels(outputs: bytes) -> tuple[int, ...]:
-    labels = tuple(map(_read_label, _decode_outputs(outputs)))
-    if not all(0 <= label < 2**63 for label in labels):
-        raise ValueError(f"labels = {labels}: expected values from 0 to 2**63 - 1")
-    return labels
+def _read_labels(content: bytes, image_size: tuple[int, int]) -> tuple[int, ...]:
+    labels, outputs = [], iter(_decode_outputs(content))
+    for output in outputs:
+        if output.name.rpartition(".")[2] == _BOX_OUTPUTS[0]:
+            scores, classes = (np.array(item.data) for item in itertools.islice(outputs, 2))
+            corners = np.reshape(output.data, (-1, 4)) / (image_size * 2)
+            labels.append(encode_boxes(corners, scores, classes))
+        elif 0 <= (label := _read_label(output)) < 2**63:
+            labels.append(label)
+        else:
+            raise ValueError(f"label = {label}: expected a value from 0 to 2**63 - 1")
+    return tuple(labels)
 
 
 def _read_label(output: _Output) -> int:
@@ -141,7 +160,19 @@ def _read_label(output: _Output) -> int:
         return first
     if not all(type(flag) is bool for flag in output.data):
         raise ValueError(f"data = {output.data}: expected one integer, or flags")
-    return sum(flag << bit for bit, flag in enumerate(output.data))
+    return sum(int(flag) << bit for bit, flag in enumerate(output.data))
+
+
+def describe_label(task: TaskSpec, label: int, image_size: tuple[int, int]) -> object:
+    """Return the value to post. `image_size` is the request's width and height."""
+    if task.kind != "detection":
+        return task.decode_label(label)
+    corners, scores, classes = decode_boxes(label)
+    columns = ((corners * (image_size * 2)).tolist(), (scores == 0).tolist(), classes.tolist())
+    return [
+        {"box": box, "class": task.decode_label(index), "crowd": is_crowd}
+        for box, is_crowd, index in zip(*columns, strict=True)
+    ]
 
 
 def must_post_again(status: int, body: bytes) -> bool:

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.history.requests import (
     REQUEST_DTYPE,
     STATUS_ANSWERED,
@@ -13,9 +14,10 @@ from mirabel.harness.history.requests import (
     RequestWriter,
     classify_outcomes,
 )
-from mirabel.harness.load.messages import LabelEntry, parse_reply
+from mirabel.harness.load.messages import LabelEntry, describe_label, parse_reply
 from mirabel.harness.load.schedule import decode_entries
 from mirabel.harness.shared_arrays import create_shared_array
+from mirabel.learning.model.detections import narrow_labels
 from mirabel.learning.model.spec import NO_LABEL, TaskSpec, is_wrong
 
 SentRequest = tuple[bytes, int, int]  # its entries in the schedule, its id and the time of the send
@@ -38,7 +40,11 @@ class Recorder:
         counters: LiveCounters,
         tasks: Sequence[TaskSpec],
         deadline_ms: float,
+        pools: ScenePools | None = None,
+        image_size: tuple[int, int] = (1, 1),
     ) -> None:
+        """Only a detection task needs `pools`, and the requests' width and height."""
+        self._pools, self._image_size = pools, image_size
         self._writer = writer
         self._counters = counters
         self._tasks = tasks
@@ -57,14 +63,20 @@ class Recorder:
         contents, ids, sent_ns, statuses, bodies, received_ns = (replies[i::6] for i in range(6))
         box_indices, entries = decode_entries(b"".join(contents))
         task_counts = np.diff(entries.find_request_starts(), append=len(box_indices))
-        results = map(parse_reply, statuses, bodies, ids, task_counts.tolist())
+        results = map(
+            parse_reply, statuses, bodies, ids, task_counts.tolist(), [self._image_size] * len(ids)
+        )
         parsed_statuses, versions, answers, tokens = zip(*results, strict=True)
         reply_indices = np.arange(len(ids)).repeat(task_counts)
         sent, received, status, version = np.array(
             [sent_ns, received_ns, parsed_statuses, versions], np.int64
         )[:, reply_indices]
         is_answered = status == STATUS_ANSWERED
-        answer = np.fromiter(itertools.chain.from_iterable(answers), np.int64)
+        true_labels, sent_labels = (
+            self._pools.resolve_labels(column, entries.task_indices) if self._pools else column
+            for column in (entries.labels, entries.sent_labels)
+        )
+        answer = np.fromiter(itertools.chain.from_iterable(answers), true_labels.dtype)
         tolerances = self._tolerances[entries.task_indices]
         requests = np.empty(len(box_indices), REQUEST_DTYPE)
         requests["scheduled_us"] = entries.time_s // 1000
@@ -74,19 +86,26 @@ class Recorder:
         requests["version"] = version
         requests["status"] = status
         requests["task_index"] = entries.task_indices
-        requests["correct"] = is_answered & ~is_wrong(answer, entries.labels, tolerances)
+        wrong = is_wrong(narrow_labels(answer), narrow_labels(true_labels), tolerances)
+        for index, task in enumerate(self._tasks):
+            if task.kind == "detection":
+                rows = entries.task_indices == index
+                wrong[rows] = task.find_wrong(answer[rows], true_labels[rows])
+        requests["correct"] = is_answered & ~wrong
         self._writer.append_requests(requests)
         outcomes = classify_outcomes(requests, self._deadline_ms)
         np.add.at(self._counters.outcome_counts, (box_indices, entries.task_indices, outcomes), 1)
         np.maximum.at(self._counters.versions, box_indices, requests["version"])
 
-        columns = np.array([reply_indices, box_indices, entries.task_indices, entries.sent_labels])
+        columns = np.array([reply_indices, box_indices, entries.task_indices, sent_labels])
         is_labelled = is_answered & (entries.sent_labels != NO_LABEL)
         labels = []
         for index, box_index, task_index, label in columns.T[is_labelled].tolist():
             task, token = self._tasks[task_index], tokens[index]
             request_id = None if token else str(ids[index])
-            entry = LabelEntry(task.name, task.decode_label(label), token, request_id)
+            entry = LabelEntry(
+                task.name, describe_label(task, label, self._image_size), token, request_id
+            )
             labels.append((received_ns[index], box_index, entry))
         return labels
 

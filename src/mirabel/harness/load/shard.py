@@ -82,7 +82,11 @@ class Shard:
         self._schedule = Schedule(workload.traffic, list(endpoints), scenario.duration_s)
         self._encoder = messages.InferenceEncoder(workload.pools)
         writer, tasks = RequestWriter(workload.directory, name), workload.pools.spec.tasks
-        self._recorder = Recorder(writer, workload.counters, tasks, scenario.deadline_ms)
+        height, width, *_ = (*workload.pools.spec.input_shape, 1, 1)
+        image_size = scenario.traffic.jpeg_size or (width, height)
+        self._recorder = Recorder(
+            writer, workload.counters, tasks, scenario.deadline_ms, workload.pools, image_size
+        )
         self._event_writer = EventWriter(workload.directory, name)
         self._request_ids = itertools.count(messages.create_first_request_id())
         self._origin_ns = 0

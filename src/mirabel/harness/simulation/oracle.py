@@ -51,7 +51,7 @@ class Oracle:
 
     def train_models(self, boxes: Iterable[BoxServing], is_last_round: bool) -> dict[int, bytes]:
         """Return each model's file by distribution index, or none if the round had no label."""
-        recent = np.array([label for box in boxes for label in box.labels], np.int64)
+        recent = np.array([label for box in boxes for label in box.labels], self._model.label_dtype)
         if len(recent) == 0:
             return {}
         self._labels = np.concatenate([self._labels, recent])
@@ -64,7 +64,7 @@ class Oracle:
             step_count=math.ceil(_DRIFT_STEP_FRACTION * settings.step_count),
             learning_rate=_DRIFT_RATE_FRACTION * settings.learning_rate,
         )
-        distributions = self._row_distributions[self._labels[:, 0]]
+        distributions = self._row_distributions[self._labels[:, 0].astype(np.intp)]
         for index in sorted(set(distributions[-len(recent) :].tolist()) - {UNDRIFTED}):
             models[index] = self._train_model(self._labels[distributions == index], settings)
         self._contents |= {
@@ -85,7 +85,8 @@ class Oracle:
         rows, task_indices, labels = np.concatenate(sample).T
         tasks = range(self._model.task_count)
         data = LabelledData(
-            self._inputs[rows], tuple(np.where(task_indices == task, labels, -1) for task in tasks)
+            self._inputs[rows.astype(np.intp)],
+            tuple(np.where(task_indices == task, labels, -1) for task in tasks),
         )
         seed = int(self._generator.integers(2**32))
         return train_centrally(self._model, self._weights, data, settings, seed)

@@ -175,7 +175,7 @@ class SimulatedServer:
     def _compute_answers(self) -> Array:
         """Answer the rest of the window at once, which is much faster than tick by tick."""
         arrivals, digest = self._arrivals, self.model_file.digest
-        answers = np.zeros(len(arrivals.rows), np.int64)
+        answers = np.zeros(len(arrivals.rows), self._context.model.label_dtype)
         is_open = np.arange(len(answers)) >= self._answered_count
         heads, file = self._heads, self.model_file
         if heads is not None and (heads.version, heads.variant) == (file.version, file.variant):
@@ -209,6 +209,8 @@ class SimulatedServer:
         part, self._answered_count = slice(self._answered_count, stop), stop
         arrivals = Arrivals._make(column[part] for column in self._arrivals)
         times_s, tasks, rows, true_labels, sent_labels, routes = arrivals
+        true_labels = self._context.pools.resolve_labels(true_labels, tasks)
+        sent_labels = self._context.pools.resolve_labels(sent_labels, tasks)
         answers, variants = self._answers[part], np.full(count, variant)
 
         requests = np.zeros(count, REQUEST_DTYPE)

@@ -42,7 +42,7 @@ class VersionCache:
         for digest, content in version.model_contents.items():
             self.weights[digest] = self._read_weights(content)
             self._predictions[digest] = np.full(
-                (len(self._inputs), self._model.task_count), _UNKNOWN
+                (len(self._inputs), self._model.task_count), _UNKNOWN, self._model.label_dtype
             )
 
     def retain_versions(self, versions: Collection[int]) -> None:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from mirabel.common.files import compute_digest
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.detections import pack_labels
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model
@@ -59,8 +60,9 @@ class ValidationGate:
         if validation is not None:
             self._select_labels(validation)
         digest = hashlib.sha256(bytes(model.task_count))
-        for array in (self._inputs, self._rows, self._task_indices, self._labels):
+        for array in (self._inputs, self._rows, self._task_indices):
             digest.update(array.tobytes())
+        digest.update(pack_labels(self._labels.tolist()))
         self._data_digest = digest.hexdigest()
 
     def create_reference(self, weights: Weights, old: GateReference | None = None) -> GateReference:
@@ -82,9 +84,13 @@ class ValidationGate:
 
     def get_data(self) -> LabelledData:
         """Return the rows that the gate measures."""
-        labels = np.full((self._model.task_count, len(self._inputs)), NO_LABEL)
+        labels = np.full((self._model.task_count, len(self._inputs)), NO_LABEL, self._labels.dtype)
         labels[self._task_indices, self._rows] = self._labels
-        return LabelledData(self._inputs, tuple(labels))
+        columns = (
+            column if index in self._model.detectors else column.astype(np.int64)
+            for index, column in enumerate(labels)
+        )
+        return LabelledData(self._inputs, tuple(columns))
 
     def compute_features(self, weights: Weights, task: int) -> FloatArray:
         prepared = self._model.prepare(weights, self._thread_count)
@@ -92,8 +98,8 @@ class ValidationGate:
         rows = self._rows[self._task_indices == task]
         inputs = self._inputs[_sample_rows(rows, len(self._inputs), max(count_max, 1))]
         batches = (inputs[i : i + _BATCH_SIZE] for i in range(0, len(inputs), _BATCH_SIZE))
-        empty = np.empty((0, self._model.feature_count), np.float32)
-        return np.concatenate([empty, *map(prepared.compute_features, batches)])
+        empty = np.empty((0, width := self._model.feature_count), np.float32)
+        return np.concatenate([empty, *(prepared.compute_features(x)[:, :width] for x in batches)])
 
     def check_finite(self, weights: Weights) -> Verdict:
         model = self._model
@@ -205,13 +211,15 @@ class ValidationGate:
         return self._describe_inputs(reference)
 
     def _select_labels(self, validation: LabelledData) -> None:
-        parts: list[Array] = [np.empty((3, 0), np.int64)]
+        dtype = self._model.label_dtype
+        parts: list[Array] = [np.empty((3, 0), dtype)]
         for task_index, labels in enumerate(validation.labels[: self._model.task_count]):
             rows = np.flatnonzero(self._model.can_train(labels, np.full(len(labels), task_index)))
             rows = _sample_rows(rows, len(labels), ROWS_PER_TASK_MAX)
-            parts.append(np.array([rows, np.full(len(rows), task_index), labels[rows]], np.int64))
+            parts.append(np.array([rows, np.full(len(rows), task_index), labels[rows]], dtype))
         columns = np.concatenate(parts, axis=1)
-        rows, self._task_indices, self._labels = columns[:, columns[0].argsort(kind="stable")]
+        columns = columns[:, columns[0].argsort(kind="stable")]
+        (rows, self._task_indices), self._labels = columns[:2].astype(np.int64), columns[2]
         distinct_rows, self._rows = np.unique(rows, return_inverse=True)
         self._inputs = validation.inputs[distinct_rows]
 

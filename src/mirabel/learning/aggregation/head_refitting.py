@@ -20,7 +20,7 @@ def compute_head_corrections(
     """Return the step that fits the other tasks' heads of `weights` to the logits of `stable`."""
     step = np.zeros(model.parameter_count, np.float32)
     changes = model.view_parameters(step)
-    for task in set(range(model.task_count)).difference(drifted):
+    for task in set(range(model.task_count)).difference(drifted, model.detectors):
         features, columns = gate.compute_features(weights, task), model.head_slices[task]
         logits = gate.compute_features(stable, task) @ stable[HEAD_WEIGHT] + stable[HEAD_BIAS]
         residuals = (logits - features @ weights[HEAD_WEIGHT] - weights[HEAD_BIAS])[:, columns]

@@ -11,7 +11,6 @@ import numpy as np
 
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
-from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 
 SHARD_COUNT = 5
@@ -45,7 +44,7 @@ def compute_shard_factors(
 
     def compute_logits(step: FloatArray | float) -> Array:
         moved = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
-        logits = model.compute_features(moved, inputs) @ moved[HEAD_WEIGHT] + moved[HEAD_BIAS]
+        logits = model.compute_logits(moved, model.compute_features(moved, inputs))
         return np.asarray(logits, np.float64)
 
     with np.errstate(all="ignore"):

@@ -16,11 +16,14 @@ import numpy as np
 
 from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, IDENTIFIER_PATTERN
+from mirabel.learning.datasets.box_arrays import decode_box_array, encode_box_array
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import list_classes
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.spec import (
     CLASS_COUNT_MAX,
     COUNT_MAX,
+    DETECTION_CLASS_COUNT_MAX,
     MULTI_LABEL_CLASS_COUNT_MAX,
     NO_LABEL,
     TASK_COUNT_MAX,
@@ -32,8 +35,13 @@ from mirabel.learning.model.spec import (
 DATASET_BYTES_MAX = 8 << 30  # uncompressed
 LABEL_COUNT_MAX = 1 << 26  # rows times tasks
 
-_FORMAT_VERSIONS = (1, 2)  # 2 adds counts, multi-label tasks and class names
-_PREFIXES_BY_KIND = {"classification": "labels", "count": "counts", "multi_label": "multilabels"}
+_FORMAT_VERSIONS = (1, 2)  # 2 adds the other kinds of tasks, and class names
+_PREFIXES_BY_KIND = {
+    "classification": "labels",
+    "count": "counts",
+    "multi_label": "multilabels",
+    "detection": "boxes",
+}
 _KINDS_BY_PREFIX = {prefix: kind for kind, prefix in _PREFIXES_BY_KIND.items()}
 _NAMES_PREFIX = "classes"
 _FOURTH_CHANNEL_KEY = "fourth_channel"
@@ -84,6 +92,8 @@ def write_archive(file: BinaryIO, spec: ModelSpec, data: LabelledData) -> None:
         if task.kind == "multi_label":
             bits = (labels[:, None] >> np.arange(task.class_count) & 1).astype(np.int8)
             labels = np.where(labels[:, None] < 0, np.int8(NO_LABEL), bits)
+        elif task.kind == "detection":
+            labels = encode_box_array(labels)
         arrays[f"{_PREFIXES_BY_KIND[task.kind]}_{task.name}"] = labels
         if task.class_names:
             arrays[f"{_NAMES_PREFIX}_{task.name}"] = np.array(task.class_names)
@@ -117,7 +127,7 @@ def _normalize_key(key: str) -> str:
     if not separator or prefix.lower() not in (*_KINDS_BY_PREFIX, _NAMES_PREFIX):
         raise InputError(
             f"unknown key {key[:80]!r}; expected images, labels_<task>, counts_<task>, "
-            "multilabels_<task> or classes_<task>"
+            "multilabels_<task>, boxes_<task> or classes_<task>"
         )
     if not re.match(IDENTIFIER_PATTERN, task_name):
         raise InputError(f"key {key[:80]!r}: a task name has {IDENTIFIER_DESCRIPTION}")
@@ -196,6 +206,10 @@ def _convert_task(
         labels, class_count = _convert_integers(key, array, row_count, COUNT_MAX), 1
     elif kind == "multi_label":
         labels, class_count = _convert_class_sets(key, array, row_count), array.shape[1]
+    elif kind == "detection":
+        class_count_max = len(class_names) or DETECTION_CLASS_COUNT_MAX
+        labels = decode_box_array(key, array, row_count, class_count_max)
+        class_count = len(class_names) or int(list_classes(labels).max(initial=0)) + 1
     else:
         label_max = (len(class_names) or CLASS_COUNT_MAX) - 1
         labels = _convert_integers(key, _decode_one_hot(array), row_count, label_max)

@@ -16,9 +16,11 @@ from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.files import open_replacement
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import read_array_dataset, write_archive
+from mirabel.learning.datasets.coco import COCO_SUFFIX
 from mirabel.learning.datasets.image_datasets import TABLE_SUFFIXES, read_image_dataset
 from mirabel.learning.datasets.label_columns import has_reordered_scalars
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import map_classes
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.spec import NO_LABEL, FourthChannel, ModelSpec, TaskKind, TaskSpec
 
@@ -46,7 +48,7 @@ class DatasetOptions:
 def read_dataset(
     path: Path, options: DatasetOptions | None = None
 ) -> tuple[ModelSpec, LabelledData]:
-    """Read an `.npz` archive, a CSV file that lists images, or a directory of images."""
+    """Read an `.npz` archive, a CSV or COCO file that lists images, or a directory of images."""
     options = options or DatasetOptions()
     try:
         if has_image_files(path):
@@ -139,7 +141,7 @@ def list_labelled_tasks(spec: ModelSpec, data: LabelledData) -> tuple[TaskSpec, 
 
 def has_image_files(path: Path) -> bool:
     """Return whether the dataset is read at any image size, which an archive is not."""
-    return path.is_dir() or path.suffix.lower() in TABLE_SUFFIXES
+    return path.is_dir() or path.suffix.lower() in (*TABLE_SUFFIXES, COCO_SUFFIX)
 
 
 def append_tasks(known: Sequence[TaskSpec], found: Sequence[TaskSpec]) -> tuple[TaskSpec, ...]:
@@ -265,6 +267,8 @@ def _convert_labels(task: TaskSpec, file_task: TaskSpec, labels: Array) -> Array
     indices = _map_classes(task, file_task)
     if task.kind == "count":
         return labels
+    if task.kind == "detection":
+        return map_classes(labels, np.where(np.array(indices) < task.class_count, indices, -1))
     if task.kind == "classification":
         converted = np.array(indices)[labels]
         return np.where((labels < 0) | (converted >= task.class_count), NO_LABEL, converted)

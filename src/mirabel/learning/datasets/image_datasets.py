@@ -11,6 +11,7 @@ from mirabel.common.cores import count_available_cores
 from mirabel.common.errors import InputError, create_read_error
 from mirabel.common.progress import print_step, report_progress
 from mirabel.learning.datasets.array_datasets import DATASET_BYTES_MAX
+from mirabel.learning.datasets.coco import COCO_SUFFIX, read_coco_file
 from mirabel.learning.datasets.image_files import (
     is_hidden,
     is_split_name,
@@ -50,6 +51,17 @@ def read_image_dataset(
     if not is_image_shape(input_shape):
         raise InputError(f"image files cannot give inputs of shape {list(input_shape)}")
     table_file = _find_table_file(path) if path.is_dir() else path
+    selected = {normalize_task_name(name): kind for name, kind in task_kinds.items()}
+    # By name, whether the task is required.
+    detections = {task.name: False for task in known_tasks if task.kind == "detection"}
+    detections = {name: False for name in detections if name.lower() not in selected}
+    detections |= {name: True for name, kind in selected.items() if kind == "detection"}
+    if coco_file := _find_coco_file(table_file or path, detections, directory_task_name):
+        name = _choose_detection_task(selected, detections, directory_task_name)
+        task, by_file = read_coco_file(coco_file, name)
+        inputs = _decode_files(list(by_file), input_shape, fourth_channel)
+        data = LabelledData(inputs, (np.array(list(by_file.values()), object),))
+        return ModelSpec((task,), input_shape=input_shape), data
     if table_file is None:
         task_name = next(iter(task_kinds), directory_task_name)
         directory, table = path, list_class_directories(path, task_name)
@@ -61,14 +73,64 @@ def read_image_dataset(
     kinds |= {
         task.name.lower(): task.kind for task in known_tasks if task.name.lower() in table.columns
     }
-    kinds |= {normalize_task_name(name): kind for name, kind in task_kinds.items()}
-    tasks, labels = zip(*convert_columns(table, kinds, known_tasks), strict=True)
+    kinds = {name: kind for name, kind in (kinds | selected).items() if kind != "detection"}
+    coco_files = {
+        name: file
+        for name, is_required in detections.items()
+        if (file := directory / f"{name}{COCO_SUFFIX}").is_file() or is_required
+    }
+    columns = convert_columns(table, kinds, known_tasks) if kinds or not coco_files else []
+    tasks, labels = tuple(task for task, _ in columns), tuple(column for _, column in columns)
     if ignored := [name for name in table.columns if name not in kinds]:
         print_step(f"{path}: the columns {', '.join(ignored)[:200]} are not read")
     files = locate_images(directory, table)
     files, labels = _merge_repeated_images(table, files, tasks, labels)
+    for name, file in coco_files.items():
+        task, files, labels = _join_coco_file(file, name, files, labels)
+        tasks += (task,)
     inputs = _decode_files(files, input_shape, fourth_channel)
     return ModelSpec(tasks, input_shape=input_shape), LabelledData(inputs, labels)
+
+
+def _find_coco_file(
+    path: Path, detections: Mapping[str, bool], task_name: str | None
+) -> Path | None:
+    """A directory stands for its only JSON file, if it is read for a detection task."""
+    if not path.is_dir():
+        return path if path.suffix.lower() == COCO_SUFFIX else None
+    files = [file for file in path.glob(f"*{COCO_SUFFIX}") if not is_hidden(file.name)]
+    is_required = any(detections.values())
+    if is_required and len(files) != 1:
+        raise InputError(f"the directory has {len(files)} JSON files; pass that of the annotations")
+    is_expected = is_required or task_name in detections or (detections and task_name is None)
+    return files[0] if is_expected and len(files) == 1 else None
+
+
+def _choose_detection_task(
+    selected: Mapping[str, TaskKind], detections: Mapping[str, bool], task_name: str | None
+) -> str:
+    names = list(selected) or (
+        [name for name in detections if name == task_name] or list(detections)
+    )
+    if len(names) != 1 or names[0] not in detections:
+        raise InputError("a COCO file holds one task; name it with --task NAME=detection")
+    return names[0]
+
+
+def _join_coco_file(
+    path: Path, task_name: str, files: list[Path], labels: tuple[Array, ...]
+) -> tuple[TaskSpec, list[Path], tuple[Array, ...]]:
+    """Append the file's task to a table's `labels`, and the images that only it lists."""
+    if not path.is_file():
+        raise InputError(f"expected the boxes of {task_name} in the COCO file {path}")
+    try:
+        task, by_file = read_coco_file(path, task_name)
+    except InputError as error:
+        raise InputError(f"{path.name}: {error}") from None
+    by_file = {file.resolve(): label for file, label in by_file.items()}
+    column = [by_file.pop(file.resolve(), NO_LABEL) for file in files] + list(by_file.values())
+    labels = tuple(np.append(item, np.full(len(by_file), NO_LABEL)) for item in labels)
+    return task, [*files, *by_file], (*labels, np.array(column, object))
 
 
 def _check_directory_task(name: str, known_tasks: Sequence[TaskSpec], may_be_new: bool) -> None:

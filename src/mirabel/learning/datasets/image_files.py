@@ -88,7 +88,7 @@ def _check_class_directories(directory: Path, paths: list[list[str]]) -> None:
             raise InputError(f"the class directory {path.name!r} holds no image")
 
 
-def locate_images(directory: Path, table: LabelTable) -> list[Path]:
+def locate_images(directory: Path, table: LabelTable, row_format: str = "line {}") -> list[Path]:
     """Return each row's file, although the paths may come from another machine.
 
     A path may have leading directories that `directory` lacks, or lack some that it has. All
@@ -96,17 +96,17 @@ def locate_images(directory: Path, table: LabelTable) -> list[Path]:
     another.
     """
     index, files = None, []
-    first_matches: dict[bool, tuple[_Match, int]] = {}
+    first_matches: dict[bool, tuple[_Match, str]] = {}
     for name, line_number in zip(table.image_names, table.line_numbers, strict=True):
-        match = _Match(directory / name.replace("\\", "/"))
+        row, match = row_format.format(line_number), _Match(directory / name.replace("\\", "/"))
         if not os.path.isfile(match.path):  # noqa: PTH113 (never raises)
             index = index or _FileIndex(directory)
             try:
                 match = index.find_file(name)
             except InputError as error:
-                raise InputError(f"line {line_number}: {name[:200]!r} {error}") from None
+                raise InputError(f"{row}: {name[:200]!r} {error}") from None
         is_absolute = bool(_ABSOLUTE_PATH_PATTERN.match(name))
-        first, first_line = first_matches.setdefault(is_absolute, (match, line_number))
+        first, first_row = first_matches.setdefault(is_absolute, (match, row))
         if (match.prefix, match.is_nested) != (first.prefix, first.is_nested):
             prefix = match.prefix or first.prefix
             change = (
@@ -115,7 +115,7 @@ def locate_images(directory: Path, table: LabelTable) -> list[Path]:
                 else "a subdirectory must be added to"
             )
             raise InputError(
-                f"line {line_number}: {name[:200]!r} differs from line {first_line}: {change} only "
+                f"{row}: {name[:200]!r} differs from {first_row}: {change} only "
                 "one of the two paths to find a file, so one of the images may be missing"
             )
         files.append(match.path)

@@ -4,6 +4,7 @@ import contextlib
 import io
 import re
 import warnings
+from pathlib import Path
 
 import numpy as np
 from PIL import ExifTags, Image, ImageOps
@@ -20,6 +21,7 @@ IMAGE_PIXEL_COUNT_MAX = 64_000_000
 
 REQUEST_FORMATS = ("JPEG", "PNG")
 DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
+TURNED_ORIENTATIONS = (5, 6, 7, 8)  # these swap the width and the height
 
 _16_BIT_PATTERN = re.compile(";16[BLN]")  # Pillow's raw modes, by byte order
 _XMP_ORIENTATION = re.compile(rb"""tiff:Orientation\s*(?:=\s*["']|>)\s*([0-9])""")
@@ -68,6 +70,30 @@ def read_xmp_orientation(xmp: bytes) -> int:
     return int(match[1]) if match else 1
 
 
+def read_upright_size(path: Path) -> tuple[tuple[int, int], bool]:
+    """Return the upright width and height, and whether the stored ones are swapped."""
+    try:
+        with Image.open(path, formats=DATASET_FORMATS) as image:
+            is_turned = False
+            with contextlib.suppress(Exception):  # as in `decode_image`, which reports any damage
+                check_pixel_count(*image.size, IMAGE_PIXEL_COUNT_MAX)
+                if image.format == "TIFF":
+                    image.load()
+                is_turned = _find_orientation(image) in TURNED_ORIENTATIONS
+            return (image.size[::-1] if is_turned else image.size), is_turned
+    except Exception as error:
+        raise InputError(f"the image cannot be read: {error}") from None
+
+
+def _find_orientation(image: Image.Image) -> object:
+    """Also record that of the XMP data in the image's EXIF tags."""
+    exif = image.getexif()
+    if isinstance(xmp := image.info.get("xmp"), bytes) and image.format != "TIFF":
+        # Pillow misses some forms of XML. It has already turned a TIFF while loading it.
+        exif.setdefault(ExifTags.Base.Orientation, read_xmp_orientation(xmp))
+    return exif.get(ExifTags.Base.Orientation)
+
+
 def decode_image(
     content: bytes | memoryview | Image.Image,
     input_shape: tuple[int, ...],
@@ -96,10 +122,7 @@ def decode_image(
             _load_png(image)
         image.load()
         with contextlib.suppress(Exception):  # malformed EXIF has no orientation, as in a viewer
-            exif = image.getexif()
-            if isinstance(xmp := image.info.get("xmp"), bytes) and image.format != "TIFF":
-                # Pillow misses some forms of XML. It has already turned a TIFF while loading it.
-                exif.setdefault(ExifTags.Base.Orientation, read_xmp_orientation(xmp))
+            _find_orientation(image)
             image.info.pop("exif", None)  # `exif_transpose` would take 10 ms to write it anew
             ImageOps.exif_transpose(image, in_place=True)
         if is_deep:

@@ -9,6 +9,7 @@ from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.fitting.initial_model import ModelInputs
 from mirabel.learning.model.backbone import CERTIFICATE, INT8_RANGES, PreparedBackbone, Weights
+from mirabel.learning.model.detections import list_classes
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model, PreparedModel
@@ -102,6 +103,8 @@ def find_untrained_classes(inputs: ModelInputs) -> dict[str, list[int]]:
             values, all_classes = np.unique(labels[labels >= 0]), np.arange(task.class_count)
             if task.kind == "multi_label":
                 values = all_classes[np.bitwise_or.reduce(values) >> all_classes & 1 == 1]
+            elif task.kind == "detection":
+                values = list_classes(values)
             classes = np.setdiff1d(all_classes, values).tolist()
         if classes:
             untrained[task.name] = classes

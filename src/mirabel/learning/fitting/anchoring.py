@@ -11,6 +11,7 @@ from mirabel.common.errors import InputError
 from mirabel.learning.datasets.datasets import read_dataset_for_model
 from mirabel.learning.model import class_moments, low_rank, scales
 from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
+from mirabel.learning.model.detections import narrow_labels
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import create_slices
 from mirabel.learning.model.model import Model, load_model
@@ -115,8 +116,8 @@ def _measure_class_moments(model: Model, weights: Weights, gate_data: LabelledDa
     anchoring, tasks = model.anchoring, model.spec.tasks
     if not (anchoring and gate_data):
         raise TypeError(f"model {model.spec.factory!r} is not anchored")
-    if all(task.kind == "count" for task in tasks):
-        raise InputError("a count has no confidence that could check an alignment")
+    if all(task.kind in ("count", "detection") for task in tasks):
+        raise InputError(f"a {tasks[0].kind} has no confidence that could check an alignment")
     sample = gate_data.sample_rows(_MOMENT_ROW_COUNT_MAX, seed=0)
     categories = class_moments.encode_categories(tasks, _stack_labels(model, sample, len(sample)))
     if (category_count := categories.shape[1]) > class_moments.CATEGORY_COUNT_MAX:
@@ -152,7 +153,7 @@ def _stack_labels(model: Model, data: LabelledData, row_count: int) -> Array:
     """Return `[tasks, row_count]`, with `NO_LABEL` past the rows and tasks of `data`."""
     labels = np.full((model.task_count, row_count), NO_LABEL, np.int64)
     for task_labels, data_labels in zip(labels, data.labels, strict=False):
-        task_labels[: len(data)] = data_labels
+        task_labels[: len(data)] = narrow_labels(data_labels)
     return labels
 
 

@@ -100,6 +100,8 @@ def import_backbone(model: Model, checkpoint: Checkpoint) -> tuple[dict[str, Arr
             )
         weights[name] = convert_tensor(checkpoint, keys_by_name[name], initial.dtype)
     used_names = names_by_key.keys() | {HEAD_WEIGHT, HEAD_BIAS, INT8_RANGES, CERTIFICATE}
+    for head in model.detectors.values():
+        used_names |= {head.hidden_name, head.output_name}
     return weights, sorted(tensors.keys() - used_names)
 
 

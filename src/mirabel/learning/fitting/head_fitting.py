@@ -7,6 +7,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.progress import report_progress, track_progress
+from mirabel.learning.fitting.detection_fitting import fit_detection_head
 from mirabel.learning.model.backbone import Array, FloatArray
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT, TaskHeads
@@ -24,18 +25,24 @@ _BATCH_ROW_COUNT_MIN = 256
 _BATCH_ROW_COUNT_MAX = 4096
 _COVARIANCE_ROW_COUNT_MAX = 20_000
 _FEATURE_BATCH_BYTES = 1 << 20
+_FEATURE_MAP_BYTES_MAX = 2 << 30  # a detection head is fitted on a sample of a larger dataset
 
 Head = dict[str, FloatArray]
 
 
-def compute_all_features(prepared: PreparedModel, inputs: Array) -> FloatArray:
-    features = np.empty((len(inputs), prepared.model.feature_count), np.float32)
+def compute_all_features(prepared: PreparedModel, inputs: Array, width: int = 0) -> FloatArray:
+    """Return the first `width` features, by default those that the linear heads read."""
+    width = width or prepared.model.feature_count
+    features = np.empty((len(inputs), width), np.float32)
     batch_size = max(_FEATURE_BATCH_BYTES // inputs[0].nbytes, 1)
     with report_progress("Running the backbone", len(inputs)) as advance:
         for start in range(0, len(inputs), batch_size):
             rows = slice(start, start + batch_size)
-            features[rows] = prepared.compute_features(inputs[rows])
+            features[rows] = prepared.compute_features(inputs[rows])[:, :width]
             advance(batch_size)
+    if not np.isfinite(features).all():
+        factory = prepared.model.spec.factory
+        raise InputError(f"model {factory!r} gives NaN or infinity with these weights")
     return features
 
 
@@ -43,19 +50,26 @@ def fit_missing_heads(
     prepared: PreparedModel, data: LabelledData, seed: int, kept_names: Container[str] = ()
 ) -> dict[str, Head]:
     """Return a head for each task that is not in `kept_names`, by name."""
-    spec = prepared.model.spec
-    features = compute_all_features(prepared, data.inputs)
-    if not np.isfinite(features).all():
-        raise InputError(f"model {spec.factory!r} gives NaN or infinity with these weights")
+    model, spec, heads = prepared.model, prepared.model.spec, {}
     indices = [index for index, name in enumerate(spec.task_names) if name not in kept_names]
-    return {
-        spec.task_names[index]: fit_head(spec.tasks[index], features, data.labels[index], seed)
-        for index in track_progress("Fitting heads", indices)
-    }
+    if linear_indices := [index for index in indices if index not in model.detectors]:
+        features = compute_all_features(prepared, data.inputs)
+        for index in track_progress("Fitting heads", linear_indices):
+            task = spec.tasks[index]
+            heads[task.name] = fit_head(task, features, data.labels[index], seed)
+    for index in model.detectors.keys() & indices:
+        width, rows = model.backbone.feature_count, data.get_labelled_rows(index)
+        rows = np.random.default_rng(seed).permutation(rows)[
+            : _FEATURE_MAP_BYTES_MAX // (4 * width)
+        ]
+        features = compute_all_features(prepared, data.inputs[rows], width)
+        head, labels = model.detectors[index], data.labels[index][rows]
+        heads[spec.task_names[index]] = fit_detection_head(head, features, labels, seed)
+    return heads
 
 
 def concatenate_heads(spec: ModelSpec, heads: dict[str, Head]) -> Head:
-    return {
+    return {name: tensor for head in heads.values() for name, tensor in head.items()} | {
         name: np.concatenate([heads[task_name][name] for task_name in spec.task_names], axis=-1)
         for name in (HEAD_WEIGHT, HEAD_BIAS)
     }

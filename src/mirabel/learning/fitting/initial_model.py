@@ -189,9 +189,14 @@ def create_weights(
     for line in notes.splitlines():
         print_line(line)
     if inputs.precision is None:
-        ranges = inputs.int8_ranges
-        return weights if ranges is None else {**weights, INT8_RANGES: ranges}
-    weights, note = choose_precision(model, weights, inputs.validation, inputs.precision, training)
+        if inputs.int8_ranges is None:
+            return weights
+        weights = {**weights, INT8_RANGES: inputs.int8_ranges}
+        # Reading a feature map can change which activations are rounded.
+        if not (model.detectors and training) or model.prepare(weights).precision == "int8":
+            return weights
+    precision = inputs.precision or "int8"
+    weights, note = choose_precision(model, weights, inputs.validation, precision, training)
     if note:
         print_line(note)
     return weights
@@ -270,6 +275,8 @@ def _import_previous(
     tasks: tuple[TaskSpec, ...] = (checkpoint.description or model.spec).tasks
     columns = create_slices(tuple(task.class_count for task in tasks))
     shapes = {HEAD_WEIGHT: (model.feature_count, columns[-1].stop), HEAD_BIAS: (columns[-1].stop,)}
+    for head in model.replace_tasks(tasks).detectors.values():
+        shapes |= head.get_shapes(model.feature_count)
     for name, shape in shapes.items():
         if name not in tensors or tensors[name].shape != shape:
             raise InputError(
@@ -283,11 +290,15 @@ def _import_previous(
 
 def _select_kept_heads(model: Model, previous: Model, weights: Weights) -> dict[str, Head]:
     """Return the head of each task whose classes are unchanged."""
-    return {
+    heads = {
         task.name: {name: weights[name][..., columns] for name in (HEAD_WEIGHT, HEAD_BIAS)}
         for task, columns in zip(previous.spec.tasks, previous.head_slices, strict=True)
         if task in model.spec.tasks
     }
+    for index, head in previous.detectors.items():
+        own = {name: weights[name] for name in (head.hidden_name, head.output_name)}
+        heads.get(previous.spec.task_names[index], {}).update(own)
+    return heads
 
 
 def _select_gate_rows(

@@ -58,6 +58,9 @@ def train_initial_model(
                 update_buffers=True,
                 on_step=lambda: advance(1),
             )
+        if model.detectors:  # that left each hidden layer at its initial weights
+            heads = fit_missing_heads(model.prepare(weights), data, seed)
+            weights = {**weights, **concatenate_heads(model.spec, heads)}
         assessment = assess_model(model.prepare(weights), sample)
         candidates.append((sum(assessment.accuracies.values()), weights))
         if not assessment.defects:

@@ -100,6 +100,17 @@ class CertifiableBackbone(PreparableBackbone, Protocol):
         """Examine the architecture. The first call takes seconds."""
 
 
+@runtime_checkable
+class SpatialBackbone(Backbone, Protocol):
+    """A backbone that a detection task can use. Each `feature_map` is a `spec.FeatureMap`."""
+
+    def find_feature_map(self) -> Any:
+        """Return the `feature_map` for a new detection task, or `None` if none is suitable."""
+
+    def append_feature_map(self, feature_map: Any) -> Backbone:
+        """Return a backbone with the same tensors, whose features end with the map's cells."""
+
+
 class Int8Candidate(NamedTuple):
     ranges: Array  # the tensor `INT8_RANGES`
     layer_count: int  # in integers

@@ -69,6 +69,8 @@ def _list_indicators(tasks: Sequence[TaskSpec], all_labels: Array) -> Iterator[A
             groups = [(np.searchsorted(_COUNT_BOUNDS, labels, "right"), len(_COUNT_BOUNDS) + 1)]
         elif task.kind == "multi_label":
             groups = [(labels >> index & 1, 2) for index in range(task.class_count)]
+        elif task.kind == "detection":  # an answer's boxes include improbable ones
+            groups = []
         else:
             groups = [(labels, task.class_count)]
         is_known = labels >= 0

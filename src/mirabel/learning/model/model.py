@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.cores import count_available_cores
+from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.learning.model import factories, low_rank, model_files, scales
 from mirabel.learning.model.backbone import (
@@ -19,6 +20,7 @@ from mirabel.learning.model.backbone import (
     FloatArray,
     PreparableBackbone,
     PreparedBackbone,
+    SpatialBackbone,
 )
 from mirabel.learning.model.backbone import Weights as Weights
 from mirabel.learning.model.heads import HEAD_BIAS as HEAD_BIAS
@@ -82,11 +84,38 @@ class Model(TaskHeads):
 
     @functools.cached_property
     def backbone(self) -> Backbone:
-        return self._checked_backbone.backbone
+        """With a detection task, its features end with that task's feature map."""
+        backbone = self._checked_backbone.backbone
+        if (feature_map := self.spec.feature_map) is None:
+            return backbone
+        return self._get_spatial_backbone().append_feature_map(feature_map)
+
+    def _get_spatial_backbone(self) -> SpatialBackbone:
+        if not isinstance(backbone := self._checked_backbone.backbone, SpatialBackbone):
+            raise InputError(
+                f"a detection task needs a TorchBackbone, and {self.spec.factory} is not one"
+            )
+        return backbone
+
+    def choose_feature_map(self) -> "Model":
+        """Return the model in which every detection task has a `feature_map`."""
+        if all(task.feature_map or task.kind != "detection" for task in self.spec.tasks):
+            return self
+        feature_map = self.spec.feature_map or self._get_spatial_backbone().find_feature_map()
+        if feature_map is None:
+            raise InputError(
+                f"model {self.spec.factory!r}: a detection task needs a submodule that runs once "
+                "and returns [rows, channels, height, width], with a cell for every 16 pixels "
+                "unless TorchBackbone's feature_map names it"
+            )
+        replace = functools.partial(msgspec.structs.replace, feature_map=feature_map)
+        tasks = (replace(task) if task.kind == "detection" else task for task in self.spec.tasks)
+        return self.replace_tasks(tuple(tasks))
 
     @functools.cached_property
     def feature_count(self) -> int:
-        return self.backbone.feature_count
+        """The inputs of the linear heads."""
+        return self._checked_backbone.backbone.feature_count
 
     @functools.cached_property
     def backbone_shapes(self) -> dict[str, tuple[int, ...]]:
@@ -101,6 +130,9 @@ class Model(TaskHeads):
             HEAD_WEIGHT: TensorType(float32, (self.feature_count, column_count)),
             HEAD_BIAS: TensorType(float32, (column_count,)),
         }
+        for head in self.detectors.values():
+            for name, head_shape in head.get_shapes(self.feature_count).items():
+                types[name] = TensorType(float32, head_shape)
         if self.anchoring is None:
             return types
         for weight_name, bias_name, channel_count in self.anchoring.layers:
@@ -127,6 +159,7 @@ class Model(TaskHeads):
     @functools.cached_property
     def parameter_shapes(self) -> dict[str, tuple[int, ...]]:
         names = {HEAD_WEIGHT, HEAD_BIAS, *(scales.PARAMETER_NAMES if self.anchoring else ())}
+        names |= {head.output_name for head in self.detectors.values()}
         if self.trains_scales:
             names |= self.tensor_types.keys() & {low_rank.COEFFICIENTS}
         else:
@@ -155,8 +188,10 @@ class Model(TaskHeads):
         column_count = sum(self.class_counts)
         generator = np.random.default_rng([seed, column_count])
         head = generator.standard_normal((self.feature_count, column_count), np.float32)
-        return {
-            **self.backbone.initialize_weights(seed),
+        weights = dict(self.backbone.initialize_weights(seed))
+        for detector in self.detectors.values():
+            weights |= detector.initialize_weights(self.feature_count, seed)
+        return weights | {
             HEAD_WEIGHT: head / math.sqrt(self.feature_count),
             HEAD_BIAS: np.zeros(column_count, np.float32),
         }
@@ -337,7 +372,7 @@ def _get_model(spec: ModelSpec) -> Model:
 
 def load_model(spec: ModelSpec) -> Model:
     """Import `spec.factory`, call it, and check the backbone that it returns."""
-    model = _get_model(spec)
+    model = _get_model(spec).choose_feature_map()
     _ = model.parameter_slices
     return model
 

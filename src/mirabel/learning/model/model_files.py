@@ -1,9 +1,9 @@
 """The model file: safetensors, with a description of the tasks in the metadata key `mirabel`.
 
 Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. Format 3
-adds the scaled layers of an anchored model. A model is written in the lowest format that can hold
-it, so that every release rebuilds the same bytes from a delta. A format 1 file that is not a
-version may also state its input, in a field that older releases ignore.
+adds the scaled layers of an anchored model, and format 4 detection tasks. A model is written in
+the lowest format that can hold it, so that every release rebuilds the same bytes from a delta. A
+format 1 file that is not a version may also state its input, in a field that older releases ignore.
 """
 
 import base64
@@ -24,7 +24,7 @@ from mirabel.learning.model.backbone import CERTIFICATE, CLASS_MOMENTS, INT8_RAN
 from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import FourthChannel, ModelSpec, Tasks, TaskSpec
 
-NEWEST_FORMAT = 3
+NEWEST_FORMAT = DETECTION_FORMAT = 4
 HEADER_BYTES_MAX = 64 << 20
 # `fit` adds this on request, so that a new fleet does not try INT8. No version has it.
 FP32_METADATA = {"mirabel.precision": "fp32"}
@@ -92,6 +92,19 @@ class _Format3(_Format2, tag=3, kw_only=True):
     anchoring: Anchoring
 
 
+class _Format4(_Format2, tag=DETECTION_FORMAT, kw_only=True):
+    anchoring: Anchoring | None = None
+
+    def __post_init__(self) -> None:
+        maps = {task.feature_map for task in self.tasks if task.kind == "detection"}
+        if (
+            None in maps
+            or maps != {task.feature_map for task in self.tasks} - {None}
+            or len(maps) != 1
+        ):
+            raise ValueError("expected the same feature_map in each detection task, and no other")
+
+
 class _TensorEntry(msgspec.Struct):
     dtype: str
     shape: tuple[NonNegativeInt, ...]
@@ -127,7 +140,11 @@ def encode_model(
         {task.name: task.class_count for task in tasks},
         get_input_type(spec) if states_input else None,
     )
-    if input_type is not None:
+    if input_type is not None and spec.feature_map:
+        description = _Format4(
+            tasks=tasks, input=input_type, fourth_channel=channel, anchoring=anchoring
+        )
+    elif input_type is not None:
         description = (
             _Format3(tasks=tasks, input=input_type, fourth_channel=channel, anchoring=anchoring)
             if anchoring
@@ -162,12 +179,12 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
         return None
     try:
         description = msgspec.json.decode(
-            metadata[_METADATA_KEY], type=_Format1 | _Format2 | _Format3
+            metadata[_METADATA_KEY], type=_Format1 | _Format2 | _Format3 | _Format4
         )
         if isinstance(description, _Format2):
             if len({task.name for task in description.tasks}) < len(description.tasks):
                 raise InvalidModelError("the metadata names a task twice")
-            anchoring = description.anchoring if isinstance(description, _Format3) else None
+            anchoring = getattr(description, "anchoring", None)
             return ModelDescription(
                 description.tasks, description.input, anchoring, description.fourth_channel
             )
@@ -175,7 +192,7 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
         return ModelDescription(msgspec.convert(tasks, Tasks), description.input)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidModelError(
-            f"the metadata is not of model format 1, 2 or 3: {str(error)[:200]}"
+            f"the metadata is not of model format 1 to {NEWEST_FORMAT}: {str(error)[:200]}"
         ) from None
 
 

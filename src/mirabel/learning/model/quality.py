@@ -9,9 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import map_classes, narrow_labels, select_confident_boxes
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import PreparedModel
-from mirabel.learning.model.spec import NO_LABEL, TaskSpec, is_wrong
+from mirabel.learning.model.spec import NO_LABEL, TaskSpec
 
 # With fewer labels, a good model cannot be told from chance.
 CHANCE_LABEL_COUNT_MIN = 20
@@ -19,7 +20,7 @@ CHANCE_LABEL_COUNT_MIN = 20
 _KAPPA_MIN = 0.1  # the part of the gap between chance and 100% that a model must close
 _ACCURACY_DROP_MAX = 0.02
 _STANDARD_ERROR_COUNT = 2
-_PERMUTATION_COUNT = 100
+_PERMUTATION_COUNT, _DETECTION_PERMUTATION_COUNT = 100, 10  # matching boxes is slow
 _BATCH_BYTES = 1 << 20
 _BATCH_ROW_COUNT_MAX = 256
 
@@ -31,6 +32,7 @@ class Assessment(NamedTuple):
     previous_accuracies: dict[str, float]
     defects: list[str]  # each is a reason to require `--force`
     adopts_int8: bool = False  # it is in INT8, and replaces a fleet's model in float32
+    adopts_detection: bool = False  # it has a detection task, and the model that it replaces none
 
 
 def assess_model(
@@ -71,14 +73,25 @@ def count_changed_answers(prepared: PreparedModel, other: PreparedModel, inputs:
     """Return the most rows of `inputs` that the two answer differently in one of their tasks."""
     answers, other_answers = _compute_answers(prepared, inputs), _compute_answers(other, inputs)
     return max(
-        int(is_wrong(answers[task.name], other_answers[task.name], task.tolerance).sum())
+        int(_find_changes(task, answers[task.name], other_answers[task.name]).sum())
         for task in prepared.model.spec.tasks
     )
 
 
+def _find_changes(task: TaskSpec, answers: Array, other_answers: Array) -> Array:
+    is_changed: Array = task.find_wrong(answers, _convert_to_labels(task, other_answers))
+    return is_changed
+
+
+def _convert_to_labels(task: TaskSpec, answers: Array) -> Array:
+    if task.kind != "detection":
+        return answers
+    return np.array([select_confident_boxes(answer) for answer in answers], object)
+
+
 def _compute_answers(prepared: PreparedModel, inputs: Array) -> dict[str, Array]:
     model = prepared.model
-    answers = np.empty((model.task_count, len(inputs)), np.int64)
+    answers = np.empty((model.task_count, len(inputs)), model.label_dtype)
     batch_size = min(max(_BATCH_BYTES // model.spec.input_bytes, 1), _BATCH_ROW_COUNT_MAX)
     for start in range(0, len(inputs), batch_size):
         rows = slice(start, start + batch_size)
@@ -88,11 +101,14 @@ def _compute_answers(prepared: PreparedModel, inputs: Array) -> dict[str, Array]
                 task_indices = np.full(len(features), index)
                 probabilities = model.classify_features(prepared.weights, features, task_indices)
                 answers[index, rows] = model.decide_labels(probabilities, task_indices)
-    return dict(zip(model.spec.task_names, answers, strict=True))
+    return {
+        task.name: column if task.kind == "detection" else narrow_labels(column)
+        for task, column in zip(model.spec.tasks, answers, strict=True)
+    }
 
 
 def _measure_accuracy(task: TaskSpec, answers: Array, labels: Array) -> float:
-    return 1 - float(is_wrong(answers, labels, task.tolerance).mean())
+    return 1 - float(task.find_wrong(answers, labels).mean())
 
 
 def _compare_with_chance(task: TaskSpec, answers: Array, labels: Array) -> str | None:
@@ -100,11 +116,9 @@ def _compare_with_chance(task: TaskSpec, answers: Array, labels: Array) -> str |
     if len(labels) < CHANCE_LABEL_COUNT_MIN or (labels == labels[0]).all():
         return None
     generator = np.random.default_rng(0)
+    count = _DETECTION_PERMUTATION_COUNT if task.kind == "detection" else _PERMUTATION_COUNT
     permuted = np.array(
-        [
-            _measure_accuracy(task, generator.permutation(answers), labels)
-            for _ in range(_PERMUTATION_COUNT)
-        ]
+        [_measure_accuracy(task, generator.permutation(answers), labels) for _ in range(count)]
     )
     accuracy, chance = _measure_accuracy(task, answers, labels), permuted.mean()
     if accuracy - chance > max(_KAPPA_MIN * (1 - chance), _STANDARD_ERROR_COUNT * permuted.std()):
@@ -117,11 +131,12 @@ def _compare_with_chance(task: TaskSpec, answers: Array, labels: Array) -> str |
 
 def _compare_without_labels(task: TaskSpec, answers: Array, previous_answers: Array) -> str | None:
     """Any changed answer may be a loss, so `previous_answers` stand in for the labels."""
-    if _compare_with_previous(task, answers, previous_answers, previous_answers) is None:
+    labels = _convert_to_labels(task, previous_answers)
+    if _compare_with_previous(task, answers, previous_answers, labels) is None:
         return None
     return (
         f"the gate has no label for {task.name}, and the model changes "
-        f"{1 - _measure_accuracy(task, answers, previous_answers):.1%} of that task's answers"
+        f"{1 - _measure_accuracy(task, answers, labels):.1%} of that task's answers"
     )
 
 
@@ -132,8 +147,11 @@ def _compare_with_previous(
     if previous_task.kind == "multi_label":
         answers, labels = answers & previous_task.label_max, labels & previous_task.label_max
     rows = labels <= previous_task.label_max
+    if previous_task.kind == "detection":
+        indices, rows = np.arange(previous_task.class_count), labels >= 0
+        answers, labels = map_classes(answers, indices), map_classes(labels, indices)
     is_right, was_right = (
-        ~is_wrong(values[rows], labels[rows], previous_task.tolerance)
+        ~previous_task.find_wrong(values[rows], labels[rows])
         for values in (answers, previous_answers)
     )
     lost_count, gained_count = int((was_right > is_right).sum()), int((is_right > was_right).sum())

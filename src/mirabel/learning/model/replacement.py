@@ -17,6 +17,7 @@ def assess_replacement(
     return assessment._replace(
         defects=[*_find_losses(candidate, stable), *assessment.defects],
         adopts_int8=INT8_RANGES in candidate.weights and INT8_RANGES not in stable.weights,
+        adopts_detection=bool(candidate.model.detectors) and not stable.model.detectors,
     )
 
 

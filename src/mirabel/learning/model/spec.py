@@ -1,7 +1,8 @@
 """What a model takes and predicts.
 
 A label of any kind of task is one non-negative 64-bit integer: a class index, a count, or for a
-multi-label task a bitmask in which bit `i` is class `i`. An answer is encoded in the same way.
+multi-label task a bitmask in which bit `i` is class `i`. A detection task's is wider: see
+detections.py. An answer is encoded in the same way.
 """
 
 import functools
@@ -16,24 +17,28 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from mirabel.common.structs import Fraction, Identifier, PositiveFloat, PositiveInt, Settings
+from mirabel.learning.model.detections import find_wrong_detections, is_wrong_detection
 
 TASK_COUNT_MAX = 64
 CLASS_COUNT_MAX = 4096
 MULTI_LABEL_CLASS_COUNT_MAX = 63
+DETECTION_CLASS_COUNT_MAX = 256
 COUNT_MAX = 10_000
 CLASS_NAME_LENGTH_MAX = 128
 NO_LABEL = -1
 
-TaskKind = Literal["classification", "count", "multi_label"]
+TaskKind = Literal["classification", "count", "multi_label", "detection"]
 # Resizing weights the colours by "alpha". "data", such as a mask or a depth, is resized alone.
 FourthChannel = Literal["alpha", "data"]
 ClassName = Annotated[str, msgspec.Meta(min_length=1, max_length=CLASS_NAME_LENGTH_MAX)]
+_MapSize = Annotated[int, msgspec.Meta(ge=1, le=4096)]
 
 _INVISIBLE_CHARACTERS = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060\ufeff"))
 _CLASS_COUNT_RANGES = {
     "classification": (2, CLASS_COUNT_MAX),
     "count": (1, 1),
     "multi_label": (1, MULTI_LABEL_CLASS_COUNT_MAX),
+    "detection": (1, DETECTION_CLASS_COUNT_MAX),
 }
 
 
@@ -68,6 +73,13 @@ def _index_folded_class_names(names: tuple[str, ...]) -> dict[str, int]:
     return {name: index for index, name in enumerate(folded) if counts[name] == 1}
 
 
+class FeatureMap(Settings, frozen=True):
+    """The output of the backbone's submodule that a detection task's head reads."""
+
+    module: str
+    shape: tuple[_MapSize, _MapSize, _MapSize]  # height, width and channels
+
+
 class TaskSpec(Settings, frozen=True, omit_defaults=True):
     name: Identifier
     class_count: int = 1  # the task's columns in the head; a count has one
@@ -76,6 +88,7 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
     class_names: tuple[ClassName, ...] = ()  # empty, or one for each class
     # A count is wrong if it differs from its label by more than this fraction of the label.
     count_tolerance: Fraction = 0.2
+    feature_map: FeatureMap | None = None  # of a detection task; `load_model` chooses it
 
     def __post_init__(self) -> None:
         lowest, highest = _CLASS_COUNT_RANGES[self.kind]
@@ -97,12 +110,21 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
 
     @property
     def label_max(self) -> int:
+        """For a detection task, the highest class."""
         if self.kind == "multi_label":
             return (1 << self.class_count) - 1
         return COUNT_MAX if self.kind == "count" else self.class_count - 1
 
     def is_wrong(self, answer: int, label: int) -> bool:
+        if self.kind == "detection":
+            return is_wrong_detection(answer, label)
         return bool(is_wrong(answer, label, self.tolerance))
+
+    def find_wrong(self, answers: Any, labels: Any) -> Any:
+        """As `is_wrong`, for arrays."""
+        if self.kind == "detection":
+            return find_wrong_detections(answers, labels)
+        return is_wrong(answers, labels, self.tolerance)
 
     def encode_label(self, value: object, class_count_min: int | None = None) -> int:
         """Encode a count, a class or a set of classes, or raise `ValueError`.
@@ -193,11 +215,18 @@ class ModelSpec(Settings, frozen=True):
     def __post_init__(self) -> None:
         if len(set(self.task_names)) != len(self.tasks):
             raise ValueError(f"task names must be unique, got {self.task_names}")
+        with_maps = [task for task in self.tasks if task.feature_map]
+        if any((t.kind, t.feature_map) != ("detection", self.feature_map) for t in with_maps):
+            raise ValueError("only detection tasks have a feature_map, and all have the same")
         if self.fourth_channel and not self.has_four_channels:
             raise ValueError(
                 f"fourth_channel = {self.fourth_channel!r} needs a UINT8 input of shape [height, "
                 f"width, 4], got {self.input_datatype} {list(self.input_shape)}"
             )
+
+    @property
+    def feature_map(self) -> FeatureMap | None:
+        return next((task.feature_map for task in self.tasks if task.feature_map), None)
 
     @property
     def has_four_channels(self) -> bool:

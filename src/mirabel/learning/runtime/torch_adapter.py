@@ -1,8 +1,10 @@
 """A PyTorch module as a backbone. It needs the `torch` extra."""
 
 import contextlib
+import copy
 import functools
 import logging
+import math
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -22,7 +24,7 @@ from mirabel.learning.model.backbone import (
 )
 from mirabel.learning.model.factories import are_features_close, create_probe_inputs
 from mirabel.learning.model.scales import Anchoring, ScaledLayer, ScaledNetwork
-from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.model.spec import FeatureMap, ModelSpec
 
 try:
     import torch
@@ -35,6 +37,7 @@ try:
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
     from mirabel.learning.runtime.torch_batching import find_batching_refusal
     from mirabel.learning.runtime.torch_export import export_graph
+    from mirabel.learning.runtime.torch_feature_maps import append_feature_map, find_feature_map
     from mirabel.learning.runtime.torch_state import GuardedModule
     from mirabel.learning.runtime.torch_traces import Trace, trace_module
     from mirabel.learning.runtime.torch_training import (
@@ -66,9 +69,16 @@ class TorchBackbone:
     Each row gets the features that the module computes for that row alone. ONNX Runtime serves a
     module whose operators are on the allowlist, and PyTorch any other, under `vmap`. It trains in
     PyTorch, also under `vmap` unless its batched pass is certified to keep the rows apart.
+
+    `feature_map` names the submodule whose output a new detection task reads.
     """
 
-    def __init__(self, create_module: Callable[[], Any], spec: ModelSpec) -> None:
+    def __init__(
+        self, create_module: Callable[[], Any], spec: ModelSpec, feature_map: str | None = None
+    ) -> None:
+        self._map_module_name = feature_map
+        self._appended_map: FeatureMap | None = None
+        self._backbones_by_map: dict[FeatureMap, TorchBackbone] = {}
         self._module_factory = create_module
         self._spec = spec
         self._input_scale = 1 / 255 if spec.input_datatype == "UINT8" else 1.0
@@ -120,8 +130,28 @@ class TorchBackbone:
         if self._template is None:
             module = self._create_seeded_module(0)
             torch_modules.unshare_tensors(module, self._shared_tensor_names)
-            return torch_modules.rebuild_module(lambda: module, weights)
-        return torch_modules.copy_template(self._template, weights)
+            torch_modules.rebuild_module(lambda: module, weights)
+        else:
+            module = torch_modules.copy_template(self._template, weights)
+        if self._appended_map:
+            append_feature_map(module, self._appended_map)
+        return module
+
+    def find_feature_map(self) -> FeatureMap | None:
+        inputs = torch.ones(1, *self._spec.input_shape)
+        if inputs.ndim < 3:
+            return None
+        module = self.create_module(self.initialize_weights(0))
+        return find_feature_map(module, inputs, self._map_module_name)
+
+    def append_feature_map(self, feature_map: FeatureMap) -> "TorchBackbone":
+        """The copy runs no module here, since a serving box makes it for a published model."""
+        backbone = copy.copy(self)
+        backbone._appended_map, backbone._graph_lock = feature_map, threading.Lock()
+        backbone._graph = backbone._batching_refusal = backbone._has_state = None
+        vars(backbone).pop("_trace", None)
+        backbone.feature_count += math.prod(feature_map.shape)
+        return self._backbones_by_map.setdefault(feature_map, backbone)
 
     def is_batched(self, weights: Weights, row_count: int) -> bool:
         """Return whether a training pass may give the module that many rows at once."""

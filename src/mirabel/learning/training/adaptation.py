@@ -122,6 +122,9 @@ class _TaskCorrection:
 
 
 def can_adapt_heads(model: Model) -> bool:
+    if model.detectors:
+        logger.warning("adaptation_disabled", extra={"reason": "the model has a detection task"})
+        return False
     byte_count = 4 * (model.feature_count + 1) * sum(model.class_counts)
     if byte_count > HEAD_BYTES_MAX:
         logger.warning("adaptation_disabled", extra={"bytes": byte_count, "limit": HEAD_BYTES_MAX})

@@ -16,6 +16,7 @@ import numpy as np
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
 from mirabel.learning.model.class_moments import count_aligned_layers, estimate_mix, predict_moments
+from mirabel.learning.model.detections import narrow_labels
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.model.model_files import BASE_DIGEST
 from mirabel.learning.training.distinct_frames import DistinctFrames
@@ -179,7 +180,7 @@ class Aligner:
             elif task.kind == "multi_label":
                 flags = probabilities[:, : task.class_count]
                 confidences.append(np.maximum(flags, 1 - flags).mean(axis=1))
-        return _Answers(np.stack(labels), np.mean(confidences, axis=0))
+        return _Answers(narrow_labels(np.stack(labels)), np.mean(confidences, axis=0))
 
 
 def _compute_changes(

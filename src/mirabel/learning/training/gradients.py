@@ -13,7 +13,7 @@ from mirabel.learning.model.backbone import (
     KernelGradient,
     Weights,
 )
-from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
+from mirabel.learning.model.model import Model
 
 # A dense layer is updated in blocks, so that the temporary product stays in the cache.
 _BLOCK_BYTES = 120_000
@@ -51,11 +51,8 @@ def compute_gradients(
     # A confident model's errors lead to subnormal products, which make a step 20 times slower.
     errors[np.abs(errors) < _ERROR_MIN] = 0
     errors /= len(errors)
-    logit_gradients = model.scatter_logits(errors, batch.task_indices)
-    gradients = run_backward(logit_gradients @ weights[HEAD_WEIGHT].T)
-    gradients[HEAD_WEIGHT] = FactoredGradient(features, logit_gradients, HEAD_BIAS)
-    gradients[HEAD_BIAS] = logit_gradients.sum(axis=0)
-    return BatchGradient(gradients, float(np.abs(errors).sum()) / 2)
+    upstream, heads = model.compute_head_gradients(weights, features, errors, batch.task_indices)
+    return BatchGradient(run_backward(upstream) | heads, float(np.abs(errors).sum()) / 2)
 
 
 def expand_gradient(gradient: Gradient) -> FloatArray:

@@ -11,7 +11,7 @@ import numpy as np
 
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import FloatArray, Weights
-from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
+from mirabel.learning.model.model import Model
 from mirabel.learning.policy.settings import ScaleSettings
 from mirabel.learning.training.gradients import Batch, expand_gradient
 from mirabel.learning.training.scale_gradients import ScaleGradients
@@ -52,9 +52,8 @@ class PooledSteps:
         self._model = model
         self._gradients = ScaleGradients(model, base_weights)
         self._units = np.ones(model.parameter_count, np.float32)  # relative to a scale's
-        head_rates = compute_head_rates(model, base_weights, settings) / settings.learning_rate
-        for name in (HEAD_WEIGHT, HEAD_BIAS):
-            model.view_parameters(self._units)[name][...] = head_rates
+        for name, rates in compute_head_rates(model, base_weights, settings).items():
+            model.view_parameters(self._units)[name][...] = rates / settings.learning_rate
         self._sum = np.zeros_like(self._units)
         self._energy = self._error = 0.0
 

@@ -58,7 +58,7 @@ def draw_strata(
 
 def _categorize(task: TaskSpec, labels: Array) -> Array:
     """Group counts by their square root, and sets of classes by their size."""
-    if task.kind == "count":
+    if task.kind in ("count", "detection"):  # a list of boxes is given as their number
         labels = np.rint(2 * np.sqrt(labels)).astype(np.intp)
     elif task.kind == "multi_label":
         labels = np.bitwise_count(labels)

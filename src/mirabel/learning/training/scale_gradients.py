@@ -4,8 +4,8 @@ import numpy as np
 
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import Gradients, Weights
-from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
-from mirabel.learning.training.gradients import Batch, BatchGradient
+from mirabel.learning.model.model import HEAD_WEIGHT, Model
+from mirabel.learning.training.gradients import Batch, BatchGradient, expand_gradient
 
 
 def create_scaled_network(model: Model, weights: Weights) -> scales.ScaledNetwork:
@@ -44,20 +44,14 @@ class ScaleGradients:
             errors *= loss_weights[:, None]
             squares *= loss_weights
         errors /= len(errors)
-        logit_gradients = model.scatter_logits(errors, task_indices)
-        if rows is not None:
-            is_own_label = np.arange(len(batch.inputs))[:, None] == rows
-            logit_gradients = is_own_label.astype(np.float32) @ logit_gradients
-        gain, shift, others = forward.backward(logit_gradients @ weights[HEAD_WEIGHT].T)
+        upstream, heads = model.compute_head_gradients(
+            weights, forward.features, errors, task_indices, rows
+        )
+        gain, shift, others = forward.backward(upstream)
         if is_frozen:
             gain = np.multiply(gain - mean * shift, np.exp(-log_deviation), dtype=np.float32)
-        gradients: Gradients = {
-            **others,
-            scales.GAIN: gain,
-            scales.SHIFT: shift,
-            HEAD_WEIGHT: forward.features.T @ logit_gradients,
-            HEAD_BIAS: logit_gradients.sum(axis=0),
-        }
+        gradients: Gradients = {**others, scales.GAIN: gain, scales.SHIFT: shift, **heads}
+        gradients[HEAD_WEIGHT] = expand_gradient(gradients[HEAD_WEIGHT])
         if is_frozen:
             return BatchGradient(gradients, float(squares.mean()))
         gradients[scales.RUNNING_MEAN] = mean - forward.mean

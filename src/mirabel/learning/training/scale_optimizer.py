@@ -52,13 +52,14 @@ class ScaleOptimizer:
         model, settings = self._model, self._settings
         if not model.trains_scales:
             return settings.learning_rate
-        if name not in (HEAD_WEIGHT, HEAD_BIAS):
-            return settings.scales.learning_rate
-        return compute_head_rates(model, weights, settings.scales)
+        rates = compute_head_rates(model, weights, settings.scales)
+        return rates.get(name, settings.scales.learning_rate)
 
 
-def compute_head_rates(model: Model, weights: Weights, settings: ScaleSettings) -> FloatArray:
-    """Return the learning rate of each logit."""
+def compute_head_rates(model: Model, weights: Weights, settings: ScaleSettings) -> Weights:
+    """Return the learning rates of the heads' parameters, by column."""
     deviations = [weights[HEAD_WEIGHT][:, columns].std() for columns in model.head_slices]
-    rates: FloatArray = np.repeat(deviations, model.class_counts)
-    return rates * settings.head_learning_rate
+    rates = dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), np.repeat(deviations, model.class_counts))
+    for head in model.detectors.values():
+        rates[head.output_name] = weights[head.output_name][:-1].std(axis=0)
+    return {name: rate * settings.head_learning_rate for name, rate in rates.items()}

@@ -7,6 +7,7 @@ import numpy as np
 
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.detections import narrow_labels
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import NO_LABEL
@@ -61,7 +62,7 @@ class ExampleStore:
         self._ring_count = self._history_count = 0
         # By slot. The ring's expired rows are dropped, so a quiet box uses a fraction of the limit.
         self._inputs: dict[int, bytes] = {}
-        self._labels = np.zeros(capacity, np.int64)
+        self._labels = np.zeros(capacity, model.label_dtype)
         self._frame_keys = np.zeros(capacity, np.int64)  # equal for the labels of one frame
         self._task_indices = np.zeros(capacity, np.int16)
         self._use_counts = np.zeros(capacity, np.float32)
@@ -206,17 +207,17 @@ class ExampleStore:
         keys, first_indices, frames = np.unique(
             self._frame_keys[slots], return_index=True, return_inverse=True
         )
-        labels = np.full((self._task_count, len(first_indices)), NO_LABEL)
+        labels = np.full((self._task_count, len(first_indices)), NO_LABEL, self._labels.dtype)
         labels[self._task_indices[slots], frames] = self._labels[slots]
         is_replayed = first_indices >= len(recent_slots)
         recent, replayed = np.flatnonzero(~is_replayed), np.flatnonzero(is_replayed)
         if len(recent) < batch_size // 2:
             return None
-        weights = np.ones(len(recent))
+        weights, strata = np.ones(len(recent)), narrow_labels(labels[:, recent])
         if anchor_labels is not None:
-            weights = compute_frame_weights(self._tasks, labels[:, recent], anchor_labels)
+            weights = compute_frame_weights(self._tasks, strata, anchor_labels)
         count = batch_size - len(replayed)
-        sample = draw_strata(self._tasks, labels[:, recent], weights, count, self._generator)
+        sample = draw_strata(self._tasks, strata, weights, count, self._generator)
         frames = np.concatenate([recent[sample], replayed])
         self._record_draw(slots[np.isin(self._frame_keys[slots], keys[frames])])
         task_indices, rows = np.nonzero(labels[:, frames] >= 0)
