@@ -1,7 +1,6 @@
 """The endpoints of `mirabel.wire.publishing`."""
 
 import asyncio
-import functools
 
 from aiohttp import hdrs, web
 
@@ -22,6 +21,7 @@ from mirabel.coordinator.protocol.operations import CheckChange, RolloutPlan
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
+    DETECTION_FORMAT,
     INT8_METADATA,
     decode_metadata,
 )
@@ -142,7 +142,31 @@ class PublishingRoutes:
 
     def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
         is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
-        return functools.partial(_check_assessment, is_forced, allows_int8)
+        tag = _parse_canary_tag(request)
+
+        def check_change(assessment: Assessment) -> None:
+            if assessment.adopts_detection and (box_ids := self._list_old_boxes(tag)):
+                defect = (
+                    f"boxes of an older release ({len(box_ids):,}, such as {min(box_ids)}) cannot "
+                    "load a detection task, so they would serve their present version until they "
+                    "restart, and then none; upgrade them first, or publish to a --canary"
+                )
+                assessment = assessment._replace(defects=[*assessment.defects, defect])
+            _check_assessment(is_forced, allows_int8, assessment)
+
+        return check_change
+
+    def _list_old_boxes(self, tag: str | None) -> list[str]:
+        """Return those that would be offered a model with a detection task, and cannot load it."""
+        telemetry, entries = self._node.monitor.telemetry, self._node.registry.entries
+        name, _, value = (tag or "").partition("=")
+        return [
+            box_id
+            for box_id in list_active_box_ids(self._node)
+            if not tag or (box_id in entries and entries[box_id].tags.get(name) == value)
+            if (report := telemetry.get_report(telemetry.indices[box_id]))
+            and report.model_format < DETECTION_FORMAT
+        ]
 
     async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()

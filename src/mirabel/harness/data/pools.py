@@ -119,7 +119,7 @@ def _check_scenario(scenario: Scenario, spec: ModelSpec) -> None:
         )
     if count > 0 and spec.input_name != "image":
         raise InputError(f"{source}: a drift needs images, but {scenario.data.source} has inputs")
-    has_tilt = any(item.name in TILT_DEGREES for item in scenario.list_distributions())
+    has_tilt = any(item.name in TILT_DEGREES for _, item in scenario.list_distributions())
     if has_tilt and any(task.kind == "detection" for task in spec.tasks):
         raise InputError(f"{source}: a tilt would move the objects of a detection task's labels")
     if scenario.traffic.jpeg_size and spec.input_name != "image":

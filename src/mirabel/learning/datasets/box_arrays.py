@@ -36,7 +36,7 @@ def decode_box_array(key: str, array: Array, row_count: int, class_count_max: in
             f"{key} has the shape {array.shape}, expected ({row_count}, up to "
             f"{LABEL_BOX_COUNT_MAX}, 6)"
         )
-    is_missing: Array = np.isnan(array).all(axis=(1, 2)) & (array.size > 0)
+    is_missing = np.asarray(np.isnan(array).all(axis=(1, 2))) & (array.size > 0)
     corners, classes, crowds = array[..., :4], array[..., 4], array[..., 5]
     is_box = (classes != -1) & ~is_missing[:, None]
     is_valid = ((corners >= 0) & (corners <= 1)).all(axis=2) & np.isin(crowds, (0, 1))
