@@ -30,7 +30,7 @@ from mirabel.harness.data.frame_files import CAMERA_SIZE, create_coco_document, 
 from mirabel.harness.data.photograph_drifts import apply_photograph_drift
 from mirabel.harness.data.sources import MosaicSource, Part, draw_part
 from mirabel.harness.load.messages import describe_label
-from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.datasets.datasets import align_labels, write_dataset
 from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.base_weights import create_spec
 from mirabel.learning.model.detections import decode_boxes
@@ -41,8 +41,12 @@ FACTORY = "resnet18:create_backbone"
 SCORED_FRAME_COUNT, TRAFFIC_FRAME_COUNT, GATE_FRAME_COUNT = 2000, 6000, 1000
 
 
-def draw_frames(source, part, count, drift=None):
-    data = draw_part(source, part, count)
+def draw_data(source, tasks, part, count):
+    return align_labels(tasks, source.spec.tasks, draw_part(source, part, count))
+
+
+def draw_frames(source, tasks, part, count, drift=None):
+    data = draw_data(source, tasks, part, count)
     if drift:
         data.inputs[:] = apply_photograph_drift(drift, 1, data.inputs, np.random.default_rng(part))
     return [encode_jpeg(pixels, CAMERA_SIZE) for pixels in data.inputs], data.labels
@@ -68,7 +72,7 @@ def compute_map(task, labels, detections):
         evaluation.evaluate()
         evaluation.accumulate()
         evaluation.summarize()
-    return {"mAP": round(100 * evaluation.stats[0], 2), "AP50": round(100 * evaluation.stats[1], 2)}
+    return dict(zip(("mAP", "AP50"), (100 * evaluation.stats).round(2).tolist(), strict=False))
 
 
 def score_offline(model, weights, files, labels):
@@ -111,14 +115,14 @@ async def score_served(session, urls, tasks, files, labels):
         for x in replies
     )
     result = {"models": dict(models)}
-    for task, column in zip(tasks, labels, strict=False):
+    for task, column in zip(tasks, labels, strict=True):
         if task.kind == "detection":
             names = [f"{task.name}.{name}" for name in ("boxes", "scores", "classes")]
             detections = [(x[names[0]].reshape(-1, 4), x[names[1]], x[names[2]]) for x in outputs]
             result |= compute_map(task, column, detections)
         else:
             answers = np.array([x[f"{task.name}.label"][0] for x in outputs])
-            result[task.name] = round(100 * (1 - task.find_wrong(answers, column).mean()), 2)
+            result[task.name] = round(100 * float(1 - task.find_wrong(answers, column).mean()), 2)
     return result
 
 
@@ -139,7 +143,7 @@ async def send_traffic(session, urls, tasks, files, labels, arguments):
                     "task": task.name,
                     "label": describe_label(task, int(x[row]), CAMERA_SIZE),
                 }
-                for task, x in zip(tasks, labels, strict=False)
+                for task, x in zip(tasks, labels, strict=True)
             ]
             async with session.post(f"{url}/v1/labels", json={"labels": entries}) as response:
                 statuses["labels"] += (await response.json())["accepted"]
@@ -170,19 +174,19 @@ def main():
     parser.add_argument("--drift", default="night")
     parser.add_argument("--label-fraction", type=float, default=0.05)
     parser.add_argument("--boxes", type=int, default=3)
-    parser.add_argument("--rate", type=float, default=60, help="frames a second to each box")
-    parser.add_argument("--round-period", type=float, default=120)
+    parser.add_argument("--rate", type=float, default=100, help="frames a second to each box")
+    parser.add_argument("--round-period", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     content = arguments.model_file.read_bytes()
     spec = msgspec.structs.replace(create_spec(decode_description(content)), factory=FACTORY)
     source = MosaicSource(arguments.photographs, spec.input_shape[0], arguments.seed, True)
-    scored = (source, Part.UNLABELLED_REQUESTS, SCORED_FRAME_COUNT)
+    scored = (source, spec.tasks, Part.UNLABELLED_REQUESTS, SCORED_FRAME_COUNT)
     frames = {
         "clean": draw_frames(*scored),
         "drifted": draw_frames(*scored, arguments.drift),
         "traffic": draw_frames(
-            source, Part.LABELLED_REQUESTS, TRAFFIC_FRAME_COUNT, arguments.drift
+            source, spec.tasks, Part.LABELLED_REQUESTS, TRAFFIC_FRAME_COUNT, arguments.drift
         ),
     }
     if spec.feature_map:
@@ -192,9 +196,9 @@ def main():
             print(f"{name}, offline in float32:", result, flush=True)
     with tempfile.TemporaryDirectory() as name:
         directory, gate_file = Path(name) / "fleet", Path(name) / "gate.npz"
-        gate = draw_part(source, Part.VALIDATION, GATE_FRAME_COUNT)
-        gate_spec = msgspec.structs.replace(source.spec, tasks=source.spec.tasks[: len(spec.tasks)])
-        write_dataset(gate_file, gate_spec, type(gate)(gate.inputs, gate.labels[: len(spec.tasks)]))
+        write_dataset(
+            gate_file, spec, draw_data(source, spec.tasks, Part.VALIDATION, GATE_FRAME_COUNT)
+        )
         options = {
             "data-dir": directory,
             "boxes": arguments.boxes,
