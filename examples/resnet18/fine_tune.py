@@ -144,6 +144,8 @@ def main() -> None:
     arguments = parser.parse_args()
     torch.manual_seed(0)
     spec, data = mirabel.read_dataset(arguments.dataset_file)
+    if any(task.kind == "detection" for task in spec.tasks):
+        parser.error("omit the detection task here, and add it afterwards with `mirabel fit`")
     spec = msgspec.structs.replace(spec, factory=arguments.model)
     backbone = pkgutil.resolve_name(arguments.module)()
     heads = fine_tune(backbone, spec, data, arguments)

@@ -1,6 +1,7 @@
 """Be each bus's camera: send JPEG frames to every box of a local cluster, and then their labels.
 
 Every few seconds it prints, for each model that answered, the share of right answers per task.
+For a detection task it prints the share of the labelled objects that were found.
 """
 
 import argparse
@@ -17,7 +18,7 @@ import urllib.request
 from collections import Counter, defaultdict
 from pathlib import Path
 
-COUNT_TASK = "count"
+COUNT_TASK, DETECTION_TASK = "count", "objects"
 DEADLINE_S = 0.150
 REPORT_INTERVAL_S = 10
 LABEL_ATTEMPT_COUNT = 3
@@ -53,31 +54,66 @@ def post_labels(box_url: str, entries: list[dict]) -> bool:
     return False
 
 
-def check_answers(reply: dict, labels: dict, class_names: dict[str, list[str]]) -> dict[str, bool]:
-    """Return whether each task's answer is right."""
+def list_confident_boxes(reply: dict) -> list[tuple[list[float], float, int]]:
+    """Return each box's left, top, right and bottom, its score and its class."""
+    data = {output["name"]: output["data"] for output in reply["outputs"]}
+    corners, scores, classes = (
+        data[f"{DETECTION_TASK}.{x}"] for x in ("boxes", "scores", "classes")
+    )
+    return [(corners[4 * i :][:4], x, classes[i]) for i, x in enumerate(scores) if x >= 0.5]
+
+
+def compute_overlap(first: list[float], second: list[float]) -> float:
+    """Return the intersection over the union."""
+    inner = [*map(max, first[:2], second[:2]), *map(min, first[2:], second[2:])]
+    shared, *areas = (max(x[2] - x[0], 0) * max(x[3] - x[1], 0) for x in (inner, first, second))
+    return shared / (sum(areas) - shared)
+
+
+def check_answers(reply: dict, labels: dict, class_names: dict) -> dict[str, list[bool]]:
+    """Return whether each task's answer is right, or whether each object was found."""
     checks = {}
     for output in reply["outputs"]:
         task, _, name = output["name"].partition(".")
+        if name == "boxes":
+            found = [(box, class_names[task][i]) for box, _, i in list_confident_boxes(reply)]
+            checks[task] = [
+                any(
+                    x == item["class"] and compute_overlap(box, item["box"]) >= 0.5
+                    for box, x in found
+                )
+                for item in labels[task]
+            ]
         if name != "label":
             continue
         answer, label = output["data"][0], labels[task]
         if task == COUNT_TASK:
-            checks[task] = abs(answer - label) <= 0.2 * label
+            checks[task] = [abs(answer - label) <= 0.2 * label]
         else:
-            checks[task] = class_names[task][answer] == label
+            checks[task] = [class_names[task][answer] == label]
     return checks
 
 
 def read_labels(directory: Path) -> list[dict]:
     with (directory / "labels.csv").open(newline="") as file:
-        return [row | {COUNT_TASK: int(row[COUNT_TASK])} for row in csv.DictReader(file)]
+        rows = [row | {COUNT_TASK: int(row[COUNT_TASK])} for row in csv.DictReader(file)]
+    if (path := directory / f"{DETECTION_TASK}.json").exists():
+        coco = json.loads(path.read_text())
+        names = {item["id"]: item["name"] for item in coco["categories"]}
+        for item in coco["annotations"]:
+            x, y, width, height = item["bbox"]
+            entry = {"box": [x, y, x + width, y + height], "class": names[item["category_id"]]}
+            rows[item["image_id"]].setdefault(DETECTION_TASK, []).append(entry)
+    return rows
 
 
 def run_camera(
     box: dict, rows: list[dict], arguments: argparse.Namespace, stop: threading.Event
 ) -> None:
-    # A CSV file's classes get their indices in alphabetical order.
-    class_names = {task: sorted({row[task] for row in rows}) for task in rows[0]}
+    # A dataset's classes get their indices in alphabetical order.
+    tasks = rows[0].keys() - {DETECTION_TASK}
+    class_names = {task: sorted({row[task] for row in rows}) for task in tasks}
+    class_names[DETECTION_TASK] = class_names["subject"]
     generator, newest_version, due_s = random.Random(), 0, time.monotonic()
     for labels in itertools.cycle(rows):
         if stop.wait(max(due_s - time.monotonic(), 0)):
@@ -98,7 +134,7 @@ def run_camera(
             outcomes["late" if is_late else "on time"] += 1
             outcomes["from an older version"] += version < newest_version
             for task, is_right in checks.items():
-                results[version, reply["parameters"]["model_variant"]][task].append(is_right)
+                results[version, reply["parameters"]["model_variant"]][task].extend(is_right)
         newest_version = max(version, newest_version)
         if generator.random() >= arguments.label_fraction:
             continue

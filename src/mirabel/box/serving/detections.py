@@ -21,7 +21,7 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec
 
 # Upper fits, on the reference CPU: of a row with its reply, of a multiply-add, and of an output.
-_ROW_S, _MULTIPLY_ADD_S, _OUTPUT_S = 5e-5, 3e-11, 6e-8
+_ROW_S, _MULTIPLY_ADD_S, _OUTPUT_S = 1.5e-4, 3e-11, 6e-8
 _BOX_JSON_BYTES_MAX = 128
 
 
