@@ -14,7 +14,7 @@ _BATCH_SIZE = 32
 _EPOCH_COUNT, _STEP_COUNT_MIN, _STEP_COUNT_MAX = 20, 1000, 4000
 _WARMUP_STEP_COUNT = 50
 _LEARNING_RATE, _WEIGHT_DECAY = 0.004, 0.1
-_NOISE_DEVIATION = 0.5  # of a standardized feature; it keeps a small dataset from being memorized
+_NOISE_DEVIATION = 0.25  # of a standardized feature; it keeps a small dataset from being memorized
 _STATISTICS_ROW_COUNT = 512
 
 
