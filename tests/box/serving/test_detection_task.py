@@ -82,6 +82,11 @@ def test_all_answers_boxes_by_row_beside_the_other_tasks(server, is_binary):
         )
 
 
+def test_frame_with_no_object_has_empty_outputs(server):
+    result = infer_tensor(server, create_tensor(np.zeros_like(FRAMES.inputs[:1]) + 20))
+    assert [result.as_numpy(name).shape for name in ("boxes", "classes")] == [(1, 0, 4), (1, 0)]
+
+
 def test_boxes_and_labels_are_in_the_pixels_of_the_upright_file(server):
     expected = decode_boxes(FRAMES.labels[1][ROWS[2]])
     result = infer_tensor(server, encode_turned_file(FRAMES.inputs[ROWS[2]], (640, 240)))

@@ -1,0 +1,26 @@
+"""A box of an earlier release cannot load a detection task, and would not serve after a restart."""
+
+import pytest
+
+from mirabel.common.errors import OperationError
+from mirabel.learning.model.model import load_model
+from tests.coordinator.api.test_base_weights import send_report
+from tests.coordinator.api.test_publishing import run_command
+from tests.support.coordinators import run_embedded_replica
+from tests.support.detection import SPEC
+
+
+async def test_detection_task_needs_force_only_if_an_old_box_would_get_it(tmp_path):
+    model, path = load_model(SPEC), tmp_path / "published"
+    first = model.replace_tasks(SPEC.tasks[:1])
+    path.write_bytes(model.serialize(model.initialize_weights(1)))
+    async with run_embedded_replica(tmp_path, spec=first.spec) as replica:
+        await send_report(replica, "box-a", model_format=4)
+        await send_report(replica, "box-b", model_format=3)
+        with pytest.raises(OperationError, match=r"older release \(1, such as box-b\)"):
+            await run_command(replica, "publish", path)
+        await run_command(replica, "publish", path, "--canary", "depot=north")
+        with pytest.raises(OperationError, match="older release"):
+            await run_command(replica, "promote")
+        await send_report(replica, "box-b", model_format=4)
+        assert (await run_command(replica, "promote"))["version"] == 3
