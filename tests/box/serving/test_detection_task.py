@@ -5,6 +5,7 @@ import io
 import msgspec
 import numpy as np
 import pytest
+import tritonclient.grpc
 import tritonclient.http as triton
 from PIL import Image
 
@@ -27,7 +28,9 @@ def server(request, tmp_path_factory):
     (model, weights), directory = fit_model(), tmp_path_factory.mktemp("box")
     (directory / "2").write_bytes(model.serialize(certify_model(model, weights)[0]))
     spec = msgspec.structs.replace(model.spec, tasks=model.spec.tasks[:1])
-    with run_server_process(directory, None, spec=spec, **STORES[request.param]) as server:
+    with run_server_process(
+        directory, None, spec=spec, grpc=True, **STORES[request.param]
+    ) as server:
         server.shared_state.announce_model(2, directory / "2")
         wait_until(lambda: server.shared_state.get_serving_version() == 2)
         yield server
@@ -85,6 +88,17 @@ def test_all_answers_boxes_by_row_beside_the_other_tasks(server, is_binary):
 def test_frame_with_no_object_has_empty_outputs(server):
     result = infer_tensor(server, create_tensor(np.zeros_like(FRAMES.inputs[:1]) + 20))
     assert [result.as_numpy(name).shape for name in ("boxes", "classes")] == [(1, 0, 4), (1, 0)]
+
+
+def test_grpc_gives_the_same_boxes(server):
+    images = FRAMES.inputs[ROWS]
+    tensor = tritonclient.grpc.InferInput("image", images.shape, "UINT8").set_data_from_numpy(
+        images
+    )
+    with tritonclient.grpc.InferenceServerClient(f"127.0.0.1:{server.port}") as client:
+        corners = client.infer("objects", [tensor]).as_numpy("boxes")
+    expected = infer_tensor(server, create_tensor(images)).as_numpy("boxes")
+    np.testing.assert_array_equal(corners, expected, strict=True)
 
 
 def test_boxes_and_labels_are_in_the_pixels_of_the_upright_file(server):
