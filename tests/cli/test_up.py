@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 import numpy as np
 import psutil
 import pytest
+import tritonclient.grpc
 
 from mirabel.cluster.layout import FleetLayout
 from tests.support.clusters import kill_node
@@ -91,3 +92,13 @@ def test_replicas_without_etcd_are_an_error(tmp_path):
     arguments = ("up", "--data-dir", tmp_path, "--coordinators", 3)
     result = run_command(*arguments, expected_status=2, env=os.environ | {"PATH": str(tmp_path)})
     assert "etcd" in result.stderr
+
+
+def test_grpc_option_applies_to_a_resumed_cluster_and_is_stored(tmp_path, model_options):
+    with start_up_command(tmp_path, "--boxes", 1, "--coordinators", 1, *model_options):
+        assert FleetLayout(tmp_path).read_nodes().boxes[0].grpc_url is None
+    for options in (["--grpc"], []):
+        with start_up_command(tmp_path, *options):
+            grpc_url = FleetLayout(tmp_path).read_nodes().boxes[0].grpc_url
+            with tritonclient.grpc.InferenceServerClient(grpc_url) as client:
+                assert client.is_model_ready("bright")
