@@ -100,9 +100,11 @@ def main() -> None:
     parser.add_argument("--boxes", type=int, default=50_000)
     parser.add_argument("--screenshot", type=Path)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as name:
-        with run_cluster(Path(name), box_count=0, round_period_s=120.0):
-            asyncio.run(run_benchmark(Path(name), options.boxes, options.screenshot))
+    with (
+        tempfile.TemporaryDirectory() as name,
+        run_cluster(Path(name), box_count=0, round_period_s=120.0),
+    ):
+        asyncio.run(run_benchmark(Path(name), options.boxes, options.screenshot))
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ from mirabel.coordinator.rollouts import evidence
 from mirabel.coordinator.rollouts.comparison import assess_canary, find_informative
 from mirabel.coordinator.rollouts.evidence import BAD, CANARY, COUNT, STABLE_MODEL, Counts
 from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
+from mirabel.coordinator.rollouts.watch import CONFIRMATION_MAX_S
 
 REPORTS_PER_ROUND, REPORT_INTERVAL_S = 12, 10.0
 STAGE_ROUND_COUNT = 4
@@ -154,10 +155,12 @@ def simulate_rollout(case: Case, seed: int, rule: str = "product") -> str:
     for stage_index in range(2):
         rollout = start_stage(rollout, stage_index, boxes)
         members = np.array([rollout.includes_box(key) for key in box_ids])
+        worse_count = 0
         for count in range(1, STAGE_ROUND_COUNT * REPORTS_PER_ROUND + 1):
             fleet.add_reports(members & (count > 2 or stage_index > 0))  # a download takes 20 s
             verdict = RULES[rule](fleet.counts)
-            if verdict == "worse":
+            worse_count = worse_count + 1 if verdict == "worse" else 0
+            if (worse_count - 1) * REPORT_INTERVAL_S >= CONFIRMATION_MAX_S:
                 is_early = stage_index == 0 and count <= 2 * REPORTS_PER_ROUND
                 return "early" if is_early else "withdrawn"
             if verdict == "passed" and count >= REPORTS_PER_ROUND:

@@ -16,6 +16,7 @@ import pytest
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.provisioning import provision_fleet
+from mirabel.cluster.publishing import change_rollout, publish_model
 from tests.support.clusters import create_plan
 from tests.support.waiting import wait_until
 
@@ -119,6 +120,21 @@ def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_pa
         wait_until(lambda: read_oldest_version() >= restored_version)
         versions = {box.id: box.software_version for box in client.list_boxes()}
         assert versions == dict.fromkeys(box_ids, PREVIOUS_RELEASE)
+
+        def has_canary_on(box_count):
+            read_oldest_version()
+            model = client.get_replica_status(replica_url).fleet.model
+            canaries = [item.variant for item in model.variants if item.canary]
+            return sum(box.variant in canaries for box in client.list_boxes()) == box_count
+
+        replica_url = cluster.read_nodes().coordinators[0].url
+        client.freeze_fleet()
+        publish_model(client, tmp_path / "previous/untrained.safetensors", None, True, "1%,50%")
+        wait_until(lambda: has_canary_on(1))
+        change_rollout(client, "advance")
+        wait_until(lambda: has_canary_on(2))
+        withdrawn_version = change_rollout(client, "abort").model.version
+        wait_until(lambda: read_oldest_version() >= withdrawn_version)
 
 
 def test_previous_release_reads_the_box_configuration_of_a_new_fleet(tmp_path):

@@ -118,7 +118,7 @@ def _format_canary(canary: CanaryStatus) -> str:
             f"{text}The rollout is waiting: {canary.waiting_reason}. "
             "To decide yourself, run `mirabel rollout advance`, `promote` or `rollout abort`."
         )
-    return f"{text}Its verdict is {canary.verdict}: {canary.reason}."
+    return f"{text}Verdict: {canary.verdict}; {canary.reason}."
 
 
 def format_small_steps(is_shared: bool) -> str:

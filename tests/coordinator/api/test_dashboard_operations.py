@@ -5,6 +5,7 @@ import json
 from importlib import resources
 
 import pytest
+from msgspec.structs import replace
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
@@ -12,7 +13,7 @@ from mirabel.coordinator import node
 from mirabel.coordinator.monitoring.routes import CACHE_DURATION_S
 from mirabel.coordinator.protocol import failures
 from mirabel.scheduling.demand import DemandReport
-from mirabel.wire.boxes import Report
+from mirabel.wire.boxes import CameraStatus, DriftStatus, Report
 from tests.coordinator.api.test_publishing import run_command
 from tests.coordinator.api.test_rollouts import EmulatedBoxes, start_rollout
 from tests.support.browser import list_console_errors, open_browser
@@ -43,6 +44,9 @@ def operate_fleet(url, credential):
         wait_for_text("boxes-message", "11 boxes")
         browser.find_element("id", "variant").send_keys("1")
         wait_for_text("boxes-message", "5 boxes")
+        browser.find_element("id", "camera").send_keys("camera frozen")
+        wait_for_text("boxes-message", "1 box")
+        wait_for_text("boxes", "rear frozen")
         wait_for_text("rounds", "Roll back to this")
         confirm_click("[data-action=roll-back]")
         wait_for_text("command-message", "Version 4 has the weights of version 2")
@@ -86,6 +90,8 @@ async def test_operator_finds_a_box_rolls_back_and_resumes(tmp_path, monkeypatch
         for index in range(1000):
             version, variant = 0 if index == 777 else 3, int(index >= 995)
             report = Report(f"box-{index:04}", demand, version, 0, 0, serving_variant=variant)
+            camera = CameraStatus("rear", "frozen" if index == 998 else "ok", variant)
+            report = replace(report, drift=DriftStatus(cameras=(camera,)))
             await replica.create_client(report.box_id).send_report(report)
         credential = replica.issue_credential("operator", "operator")
         await asyncio.to_thread(operate_fleet, replica.urls[0], credential)

@@ -117,7 +117,10 @@ async def test_second_rollout_replaces_the_first_and_outlives_a_restore(replica,
     assert await boxes.send_reports() == member_ids
 
 
-async def test_rollout_withdraws_a_model_that_does_not_load_and_names_the_box(replica, boxes):
+async def test_rollout_withdraws_a_model_that_does_not_load_and_names_the_box(
+    replica, boxes, monkeypatch
+):
+    monkeypatch.setattr("mirabel.coordinator.rollouts.watch.CONFIRMATION_MAX_S", 0.0)
     await start_rollout(replica)
     [box_id], boxes.cannot_load = await boxes.send_reports(), True
     await boxes.send_reports()

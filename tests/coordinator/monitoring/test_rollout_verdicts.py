@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from benchmarks.rounds.rollouts import DISTURBANCES, Case, count_outcomes
 from mirabel.common.errors import InputError
+from mirabel.coordinator.rollouts.comparison import assess_canary
+from mirabel.coordinator.rollouts.evidence import BAD, CANARY, REFUSALS, STABLE_MODEL, create_counts
 from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
 from mirabel.wire.boxes import CameraStatus, DriftStatus, ModelPointer, VariantPointer
 from mirabel.wire.operator import FleetState
@@ -51,6 +53,14 @@ def test_simulated_fleet_keeps_an_equal_model_that_a_pooled_test_withdraws():
     assert count_all_outcomes("error+49") == count_all_outcomes("no_load") == {"early": 16}
 
 
+def test_one_refusing_member_of_three_neither_withdraws_nor_passes_a_model():
+    counts = create_counts(10, 1)
+    counts[:3, :, CANARY] = counts[3:, :, STABLE_MODEL] = (1000, 0, 1000)
+    assert assess_canary(counts, ["task"], 3).verdict == "passed"
+    counts[0, REFUSALS, CANARY, BAD] = 500
+    assert assess_canary(counts, ["task"], 3).verdict == "undecided"
+
+
 def run_stage(fleet, report_count, member_changes, frozen=False, stages=(1, 100)):
     """`member_changes` gives the changes to a report of box-0, which serves the canary."""
     model = ModelPointer(
@@ -87,7 +97,13 @@ DRIFT = DriftStatus(cameras=(CameraStatus("front", "drifted", 1),))
 )
 def test_verdict_follows_from_the_reports(fleet, member_changes, expected):
     canary = run_stage(fleet, 14, member_changes)
-    assert (canary.status.verdict, canary.is_due) == (expected, expected == "passed")
+    assert (canary.status.verdict, canary.is_due) == (expected, expected != "undecided")
+
+
+@pytest.mark.parametrize(("report_count", "expected"), [(2, "worse"), (9, "undecided")])
+def test_one_stall_of_the_only_member_withdraws_nothing(fleet, report_count, expected):
+    canary = run_stage(fleet, report_count, lambda t: {"refused": (2 * t + 150 * (t > 10), 0)})
+    assert (canary.status.verdict, canary.is_due) == (expected, False)
 
 
 @pytest.mark.parametrize(

@@ -34,7 +34,9 @@ PRIOR_COUNT = 10.0  # the weight of the other boxes' rate in a box's earlier rat
 CONDITION_RATIO_MIN, CONDITION_RATIO_MAX = 0.9, 1.5  # of a comparable box's to a member's
 LEVELS_PER_OCTAVE = 4  # members are grouped by their conditions
 FAULT_MARGIN = 0.3  # a box that was this far above the others is no evidence about a model
+OTHER_BOX_COUNT_MAX = 2000  # a sample bounds the time on the event loop
 TASK_SHARE_MIN = 0.1  # a task with less of the labels can stop a stage, but need not pass
+_NO_ROWS = np.zeros((0, 7))
 
 
 class Metric(NamedTuple):
@@ -43,9 +45,10 @@ class Metric(NamedTuple):
     deviation_min: float  # between boxes; a few boxes would give too low an estimate
     is_sampled: bool = True  # false if a box's observations all repeat one event
     accepts_earlier: bool = False  # whether earlier counts may replace comparable other boxes
+    is_uniform: bool = False  # whether a bad model raises it on every box
 
 
-ERROR = Metric(margin=0.05, count_min=30, deviation_min=0.03)
+ERROR = Metric(margin=0.05, count_min=30, deviation_min=0.03, is_uniform=True)
 REFUSAL = Metric(margin=0.02, count_min=100, deviation_min=0.03, accepts_earlier=True)
 LOAD = Metric(margin=0.05, count_min=5, deviation_min=0.15, is_sampled=False)
 
@@ -54,8 +57,8 @@ class _Estimate(NamedTuple):
     """Of the increase in the rate that the canary causes."""
 
     increase: float
-    variance: float
-    sampling_variance: float  # the part that more observations on the same boxes would remove
+    error: float  # the standard error
+    sampling_error: float  # the part that more observations on the same boxes would remove
 
 
 def assess_canary(counts: Counts, task_names: Sequence[str], box_count: int) -> CanaryStatus:
@@ -64,7 +67,7 @@ def assess_canary(counts: Counts, task_names: Sequence[str], box_count: int) -> 
     metrics += [(f"{name} error", ERROR) for name in task_names[: counts.shape[1] - FIRST_TASK]]
     is_member = counts[:, :, CANARY, COUNT].sum(axis=1) > 0
     results = [
-        _compare_rates(name, metric, counts[:, index].astype(float), is_member)
+        _compare_rates(name, metric, counts[:, index], is_member)
         for index, (name, metric) in enumerate(metrics)
     ]
     comparisons = [item for item, _ in results]
@@ -79,7 +82,10 @@ def assess_canary(counts: Counts, task_names: Sequence[str], box_count: int) -> 
     if worse := [item for item in comparisons if item.verdict == "worse"]:
         verdict, reason = "worse", "; ".join(map(_format_rates, worse))
     elif not undecided:
-        verdict, reason = "passed", "its error, refusals and failed loads are no worse"
+        verdict, reason = (
+            "passed",
+            "its refusals, failed loads and error on labelled tasks are no worse",
+        )
     elif not label_counts.any() and not {LOADS, REFUSALS}.intersection(undecided):
         reason = "no labels have arrived, so its error is unknown"
     else:
@@ -114,21 +120,27 @@ def _format_rates(item: Comparison) -> str:
 
 
 def _compare_rates(
-    name: str, metric: Metric, counts: Vector, is_member: NDArray[np.bool_]
+    name: str, metric: Metric, counts: Counts, is_member: NDArray[np.bool_]
 ) -> tuple[Comparison, bool]:
     """Also return whether the canary seems worse, if not clearly."""
-    members = counts[counts[:, CANARY, COUNT] > 0]
+
+    def sample_boxes(mask: NDArray[np.bool_]) -> Vector:
+        indices = np.flatnonzero(mask)
+        return counts[indices[:: len(indices) // OTHER_BOX_COUNT_MAX + 1]].astype(float)
+
+    members = counts[counts[:, CANARY, COUNT] > 0].astype(float)
     members = np.stack([members[:, EARLIER] + members[:, STABLE_MODEL], members[:, CANARY]], 1)
-    others = counts[~is_member & (counts[:, STABLE_MODEL, COUNT] > 0)][:, [EARLIER, STABLE_MODEL]]
-    earlier = counts[counts[:, EARLIER, COUNT] > 0, EARLIER] if metric.accepts_earlier else None
-    estimate, is_compared = _estimate_increase(metric, members, others, earlier)
+    others = sample_boxes(~is_member & (counts[:, STABLE_MODEL, COUNT] > 0))[:, :CANARY]
+    earlier = sample_boxes((counts[:, EARLIER, COUNT] > 0) & metric.accepts_earlier)[:, EARLIER]
+    rows, is_compared = _measure_members(metric, members, others, earlier)
     verdict: Verdict = "undecided"
     is_suspect = False
-    if estimate is not None:
-        increase, error = estimate.increase, math.sqrt(estimate.variance)
-        sampling_error = math.sqrt(estimate.sampling_variance)
+    if rows[:, 0].sum() >= metric.count_min:
+        trimmed = _combine_members(rows[_omit_worst_box(metric, *rows.T[:3])])
+        # The worst box may be the only one whose load or hardware shows the defect.
+        increase, _, sampling_error = trimmed if metric.is_uniform else _combine_members(rows)
         is_suspect = increase > max(metric.margin, 2 * sampling_error)
-        if increase > max(metric.margin, WORSE_DEVIATION_COUNT * error):
+        if trimmed.increase > max(metric.margin, WORSE_DEVIATION_COUNT * trimmed.error):
             verdict = "worse"
         elif sampling_error <= PASS_ERROR_MAX and increase + sampling_error < metric.margin:
             verdict = "passed"
@@ -144,12 +156,12 @@ def _compare_rates(
     return comparison, is_suspect
 
 
-def _estimate_increase(
-    metric: Metric, members: Vector, others: Vector, earlier: Vector | None
-) -> tuple[_Estimate | None, NDArray[np.bool_]]:
+def _measure_members(
+    metric: Metric, members: Vector, others: Vector, earlier: Vector
+) -> tuple[Vector, NDArray[np.bool_]]:
     """`members` and `others` have each box's earlier and present counts.
 
-    Also return which of `others` were comparable with a member.
+    Return the rows of `_measure_group`, and which of `others` were comparable with a member.
     """
     is_compared = np.full(len(others), not len(members))
     conditions = members[:, 1, CONDITION] / members[:, 1, COUNT]
@@ -160,7 +172,7 @@ def _estimate_increase(
         is_comparable = _find_comparable(metric, others[:, 1], condition)
         is_compared |= is_comparable
         controls = others[is_comparable]
-        if not len(controls) and earlier is not None:
+        if not len(controls):
             controls = earlier[_find_comparable(metric, earlier, condition), None].repeat(2, 1)
             controls[:, 0] = 0
         if not len(controls):
@@ -168,20 +180,20 @@ def _estimate_increase(
                 continue  # their conditions may explain it
             controls = np.array([[[0, 0, 0], [1e9, 0, 0]]], float)  # no rate is below zero
         groups.append(_measure_group(metric, group, controls, level))
-    rows = np.concatenate(groups) if groups else np.zeros((0, 7))
-    if rows[:, 0].sum() < metric.count_min:
-        return None, is_compared
-    rows = rows[_omit_worst_box(metric, rows[:, 0], rows[:, 1], rows[:, 2])]
+    return np.concatenate([_NO_ROWS, *groups]), is_compared
+
+
+def _combine_members(rows: Vector) -> _Estimate:
     _, increases, variances, sampling_variances, *control_variances, row_levels = rows.T
     weights = 1 / variances / np.sum(1 / variances)
     # The members of a group share the error of its controls' mean.
     _, first_indices, group_indices = np.unique(row_levels, return_index=True, return_inverse=True)
     group_weights = np.bincount(group_indices, weights)
-    variance, sampling_variance = (
-        float(weights**2 @ own + group_weights**2 @ shared[first_indices])
+    error, sampling_error = (
+        math.sqrt(weights**2 @ own + group_weights**2 @ shared[first_indices])
         for own, shared in zip((variances, sampling_variances), control_variances, strict=True)
     )
-    return _Estimate(float(weights @ increases), variance, sampling_variance), is_compared
+    return _Estimate(float(weights @ increases), error, sampling_error)
 
 
 def _find_comparable(metric: Metric, counts: Vector, condition: float) -> NDArray[np.bool_]:
@@ -217,7 +229,7 @@ def _measure_group(metric: Metric, members: Vector, controls: Vector, level: flo
     earlier = members[:, 0]
     members = members[earlier[:, BAD] <= (rate + FAULT_MARGIN) * (earlier[:, COUNT] + PRIOR_COUNT)]
     if not len(members):
-        return np.zeros((0, 7))
+        return _NO_ROWS
     common_rate = (rate + _compute_rate(members[:, 1])) / 2
     excesses, variances, sampling = _measure_excesses(metric, members, rate, common_rate)
     own = (members[:, 1, COUNT], excesses - mean, variances + between_variance, sampling)

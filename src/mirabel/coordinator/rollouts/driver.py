@@ -35,7 +35,7 @@ async def drive_rollouts(node: Node) -> None:
 async def _apply_verdict(node: Node) -> None:
     head, monitor, operations = node.replica.view.get_head(), node.monitor, node.replica.operations
     rollout, status = head.rollout, monitor.canary.status
-    if not (rollout and rollout.is_running and status):
+    if not (rollout and rollout.is_running and status and monitor.canary.is_due):
         return
     if find_trial(node.get_fleet_state()) != monitor.telemetry.trial:
         return
@@ -44,6 +44,6 @@ async def _apply_verdict(node: Node) -> None:
     if status.verdict == "worse":
         await operations.withdraw_canary(precondition, status.reason)
         logger.warning("rollout_withdrawn", extra=details)
-    elif monitor.canary.is_due and not head.frozen:
+    elif not head.frozen:
         await operations.advance_rollout(monitor.list_boxes(), precondition)
         logger.info("rollout_advanced", extra=details)

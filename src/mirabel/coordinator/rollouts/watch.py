@@ -12,6 +12,8 @@ from mirabel.wire.rollouts import CanaryStatus, Rollout
 
 ASSESSMENTS_PER_ROUND = 24
 ASSESSMENT_INTERVAL_MIN_S, ASSESSMENT_INTERVAL_MAX_S = 0.25, 5.0
+# A stall looks like a bad model at first, so `worse` must last this long, or for half a round.
+CONFIRMATION_MAX_S = 60.0
 SERVING_SHARE_MIN = 0.5  # of a stage's members, for it to pass
 
 
@@ -29,7 +31,8 @@ class CanaryWatch:
         self._interval_s = min(interval_s, ASSESSMENT_INTERVAL_MAX_S)
         self._period_start_s = self._assessed_s = -math.inf
         self.status: CanaryStatus | None = None  # of `telemetry.trial`
-        self.is_due = False  # whether its stage has passed, and has lasted for a round period
+        self._worse_since_s = math.inf
+        self.is_due = False  # whether a rollout should act on that verdict now
 
     def observe_fleet(self, fleet: FleetState, task_names: tuple[str, ...], now_s: float) -> None:
         telemetry, trial = self._telemetry, find_trial(fleet)
@@ -38,6 +41,7 @@ class CanaryWatch:
             start_period(telemetry.model_counts)
             telemetry.trial, self._period_start_s, is_period_over = trial, now_s, False
             self.status, self.is_due, self._assessed_s = None, False, -math.inf
+            self._worse_since_s = math.inf
         if trial is None or now_s - self._assessed_s < self._interval_s:
             return
         statuses = telemetry.statuses
@@ -48,7 +52,15 @@ class CanaryWatch:
             reason = _find_waiting_reason(fleet.rollout, status, fleet.frozen)
             status = replace(status, waiting_reason=reason)
         self.status, self._assessed_s = status, now_s
-        self.is_due = is_period_over and status.verdict == "passed" and not status.waiting_reason
+        if status.verdict == "worse":
+            self._worse_since_s = min(self._worse_since_s, now_s)
+            confirmation_s = min(self._round_period_s / 2, CONFIRMATION_MAX_S)
+            self.is_due = now_s - self._worse_since_s >= confirmation_s
+        else:
+            self._worse_since_s = math.inf
+            self.is_due = (
+                is_period_over and status.verdict == "passed" and not status.waiting_reason
+            )
 
 
 def _find_waiting_reason(rollout: Rollout, status: CanaryStatus, is_frozen: bool) -> str | None:

@@ -13,7 +13,8 @@ function describeRollout(rollout, canary) {
   }
   if (!canary) return ["This replica has not compared the canary yet.", "muted"];
   if (canary.waiting_reason) return [`Waiting: ${canary.waiting_reason}.`, "warning"];
-  return [`Its verdict is ${canary.verdict}: ${canary.reason}.`, VERDICT_COLORS[canary.verdict]];
+  const note = rollout && canary.verdict === "passed" ? " It advances once the stage has lasted for a round." : "";
+  return [`Verdict: ${canary.verdict}; ${canary.reason}.${note}`, VERDICT_COLORS[canary.verdict]];
 }
 
 function drawRollout({ state, canary }) {
