@@ -39,6 +39,7 @@ def main():
         with run_large_fleet(options) as fleet:
             fleet.operator.resume_fleet()
             record_result(fleet.start_boxes(options.window_s))
+            record_result(fleet.time_queries())
             for fault in options.faults:
                 name = None if fault == "none" else fault
                 record_result(fleet.play_round(name, options.fault_lead_s))

@@ -162,7 +162,7 @@ class CameraSummary(Message, frozen=True):
     variant: int
 
 
-class BoxSummary(Message, frozen=True, kw_only=True):
+class BoxSummary(Message, frozen=True, kw_only=True, gc=False):
     id: str
     state: BoxState
     version: int | None = None

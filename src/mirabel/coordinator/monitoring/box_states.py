@@ -1,8 +1,10 @@
 """Each box's state, as `mirabel boxes` and the dashboard show it."""
 
+import functools
 import heapq
+import math
 from collections.abc import Collection, Mapping, Sequence
-from datetime import datetime, timedelta
+from datetime import datetime
 from typing import get_args
 
 import numpy as np
@@ -18,7 +20,7 @@ from mirabel.coordinator.monitoring.report_batches import (
 )
 from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Indices, Mask
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
-from mirabel.wire.boxes import Report
+from mirabel.wire.boxes import CameraStatus
 from mirabel.wire.operator import BoxState, BoxSummary, CameraSummary
 
 LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
@@ -77,12 +79,14 @@ def count_states(states: Indices) -> dict[BoxState, int]:
     return dict(zip(BOX_STATES, counts.tolist(), strict=True))
 
 
-def summarize_cameras(report: Report, task_names: Sequence[str]) -> tuple[CameraSummary, ...]:
+def summarize_cameras(
+    cameras: Sequence[CameraStatus], task_names: Sequence[str]
+) -> tuple[CameraSummary, ...]:
     routes: dict[int | str, str] = {ALL_TASKS_CAMERA: "_all"}
     routes.update(enumerate(task_names))
     return tuple(
         CameraSummary(routes.get(item.id, str(item.id)), item.state, item.variant)
-        for item in report.drift.cameras
+        for item in cameras
     )
 
 
@@ -110,7 +114,7 @@ def list_camera_warnings(
             f"{box_id}/{item.id}"
             for box_id in box_ids
             if (report := telemetry.get_report(telemetry.indices[box_id]))
-            for item in summarize_cameras(report, task_names)
+            for item in summarize_cameras(report.drift.cameras, task_names)
             if item.state == state
         ]
         if camera_ids:
@@ -141,15 +145,24 @@ def summarize_boxes(
     tags: Sequence[dict[str, str]],
 ) -> list[BoxSummary]:
     """`states` and `tags` are those of the rows at `indices`."""
+    ages_s = now_s - telemetry.records["received_s"][indices]
+    offered, refused = _sum_task_rates(telemetry.rates[indices])
     columns = (
         states,
-        now_s - telemetry.records["received_s"][indices],
+        ages_s.round(1),
+        np.floor(wall_time.timestamp() - ages_s),
         telemetry.find_current_rates(now_s)[indices],
-        *_sum_task_rates(telemetry.rates[indices]),
+        offered.round(1),
+        np.divide(refused, offered, out=np.full(len(indices), np.nan), where=offered > 0).round(4),
     )
+    # Most boxes share their second and their cameras' states with thousands of others.
+    format_time = functools.cache(
+        lambda time_s: datetime.fromtimestamp(time_s, wall_time.tzinfo).isoformat()
+    )
+    describe_cameras = functools.cache(lambda cameras: summarize_cameras(cameras, task_names))
 
     def summarize_box(index: int, box_tags: dict[str, str], values: Sequence[float]) -> BoxSummary:
-        state_index, age_s, has_rates, offered_per_s, refused_per_s = values
+        state_index, age_s, contact_s, has_rates, offered_per_s, refusal_rate = values
         box_id, state = telemetry.box_ids[index], BOX_STATES[int(state_index)]
         if (report := telemetry.get_report(index)) is None:
             return BoxSummary(id=box_id, state=state, tags=box_tags)
@@ -161,16 +174,15 @@ def summarize_boxes(
             tags=box_tags,
             version=report.serving_version,
             variant=report.serving_variant,
-            last_contact=(wall_time - timedelta(seconds=age_s)).isoformat(timespec="seconds"),
-            last_contact_age_s=round(age_s, 1),
-            offered_per_s=round(offered_per_s, 1) if has_rates else None,
-            refusal_rate=(
-                round(refused_per_s / offered_per_s, 4) if has_rates and offered_per_s else None
-            ),
+            last_contact=format_time(contact_s),
+            last_contact_age_s=age_s,
+            offered_per_s=offered_per_s if has_rates else None,
+            refusal_rate=refusal_rate if has_rates and not math.isnan(refusal_rate) else None,
             error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
             label_count=labelled,
-            cameras=summarize_cameras(report, task_names),
-            alarm_tasks=tuple(name for i, name in enumerate(task_names) if i in alarm_indices),
+            cameras=describe_cameras(report.drift.cameras),
+            alarm_tasks=alarm_indices
+            and tuple(name for i, name in enumerate(task_names) if i in alarm_indices),
             alarm_count=report.drift.alarm_count,
             switch_count=report.drift.switch_count,
             switch_reason=report.drift.switch_reason,

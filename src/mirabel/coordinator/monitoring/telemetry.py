@@ -1,6 +1,5 @@
 """The fleet's totals, and a table with each box's last report and rates. Arrays hold all of it."""
 
-import contextlib
 import itertools
 import math
 from collections.abc import Collection, Iterable, Sequence
@@ -175,9 +174,10 @@ class FleetTelemetry:
 
     def get_report(self, index: int) -> Report | None:
         """Only a faulty gateway sends a report that cannot be decoded."""
-        with contextlib.suppress(ValueError):
+        try:
             return decode_report(self._contents[index])
-        return None
+        except ValueError:
+            return None
 
     def get_result_name(self, checksum: int) -> str:
         return self._result_names.get(checksum, "unknown")
