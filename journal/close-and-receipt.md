@@ -100,8 +100,11 @@ A variant of a whole model still runs one pass of its own, to find whether it is
 **"No variant waits" was too strict.** An independent test had seven real boxes, three of them drifted and one of 0.4.0, in rounds of 20 s. With a pass of 7 s, above the lead's limit of 5 s,
 the stable model's updates were rejected in five of six rounds, and the box of 0.4.0, which spends a label when it trains on it, had 262 of its 1,678 counted. With a pass of 0.5 s, a closer that
 was killed 0.7 s before the end cost one round of three the same way, since only its memory held the step. Now only an early round passes over the stable model, which the onset rule
-makes rare; any other waits, so the table's last cell no longer holds. Rehearsing on every replica would cover only the second case, at three times the CPU time. An update of 0.4.0 is never rejected for lateness,
+makes rare; any other waits, so the table's last cell no longer holds. An update of 0.4.0 is never rejected for lateness,
 nor a box in two successive rounds. After the change no update was rejected in 16 rounds with those faults and a pass of 0.5 or 3.5 s.
+
+**Every replica rehearses.** With only the closer doing so, its death 0.2 s before the end made the commit of 50,000 emulated boxes 8.0 s late, and that of 3,000 on a busy host 5.0 s. With all, 2,000 had 0.9 s.
+It costs each follower one gate a round, which matters only where the replicas share a machine.
 
 ## A replica on a slow link
 

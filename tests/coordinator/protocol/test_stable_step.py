@@ -11,6 +11,7 @@ from mirabel.coordinator import main
 from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.rounds import Rounds
+from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.exchange import updates
 from mirabel.learning.exchange.updates import create_random_update, replace_record
@@ -116,6 +117,14 @@ async def test_closer_that_prepared_no_step_counts_the_stable_updates(fleet, mon
     monkeypatch.setattr(Rounds, "prepare_stable_step", AsyncMock())
     await asyncio.to_thread(fleet.replica.operator.resume_fleet)
     assert await fleet.close_round() == ({0: 3, 1: 1}, {})
+
+
+async def test_replica_that_is_not_the_closer_prepares_the_step_too(fleet, monkeypatch):
+    await fleet.send_updates(range(3))
+    with monkeypatch.context() as patch:
+        patch.setattr(RoundTimer, "_should_close", lambda _: False)
+        await fleet.prepare_step()
+    assert (await fleet.close_round(), fleet.pass_count) == (({0: 3}, {}), 0)
 
 
 async def test_stable_model_trains_beside_a_variant_although_its_gate_outlasts_the_lead(fleet):

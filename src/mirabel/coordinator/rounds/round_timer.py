@@ -57,7 +57,8 @@ class RoundTimer:
             node.guidance.stable_lead_s = compute_stable_lead_s(gate_s, self._period_s)
             lead_s = guidance.stable_lead_s if guidance else 0.0
             is_due = lead_s > 0 and self._view.get_remaining_s() <= lead_s
-            if is_due and not node.is_closing and self._should_close():
+            # Every replica does, since any may have to close the round after a failure.
+            if is_due and not node.is_closing and node.waiting_reason is None:
                 with contextlib.suppress(Exception):  # the close fails likewise, and reports it
                     await node.replica.rounds.prepare_stable_step(head)
                 return
