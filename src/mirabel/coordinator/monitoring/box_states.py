@@ -160,6 +160,9 @@ def summarize_boxes(
         lambda time_s: datetime.fromtimestamp(time_s, wall_time.tzinfo).isoformat()
     )
     describe_cameras = functools.cache(lambda cameras: summarize_cameras(cameras, task_names))
+    name_tasks = functools.cache(
+        lambda alarms: tuple(name for index, name in enumerate(task_names) if index in alarms)
+    )
 
     def summarize_box(index: int, box_tags: dict[str, str], values: Sequence[float]) -> BoxSummary:
         state_index, age_s, contact_s, has_rates, offered_per_s, refusal_rate = values
@@ -167,7 +170,6 @@ def summarize_boxes(
         if (report := telemetry.get_report(index)) is None:
             return BoxSummary(id=box_id, state=state, tags=box_tags)
         labelled, has_rates = sum(report.model_labelled), has_rates and state != "revoked"
-        alarm_indices = report.demand.alarm_task_indices
         return BoxSummary(
             id=box_id,
             state=state,
@@ -181,8 +183,7 @@ def summarize_boxes(
             error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
             label_count=labelled,
             cameras=describe_cameras(report.drift.cameras),
-            alarm_tasks=alarm_indices
-            and tuple(name for i, name in enumerate(task_names) if i in alarm_indices),
+            alarm_tasks=name_tasks(report.demand.alarm_task_indices),
             alarm_count=report.drift.alarm_count,
             switch_count=report.drift.switch_count,
             switch_reason=report.drift.switch_reason,
