@@ -130,12 +130,11 @@ async def test_idle_anonymous_connections_do_not_lock_out_a_new_client(monkeypat
 
 
 async def test_a_client_that_reads_no_reply_is_disconnected(monkeypatch):
-    async def is_reset():
-        await asyncio.sleep(0.6)  # each segment from the client restarts the kernel's probe timer
-        writer.write(b"\r\n")
+    def is_reset():
+        writer.write(b"\r\n")  # each segment from the client restarts the kernel's own timer
         return writer.is_closing()
 
-    monkeypatch.setattr(listener, "WRITE_TIMEOUT_S", 0.2, raising=False)
+    monkeypatch.setattr(connections, "WRITE_TIMEOUT_S", 0.2)
     async with serve_application() as server:
         _, writer = await server.send_bytes(encode_request(b"/large"))
         with contextlib.suppress(TimeoutError):

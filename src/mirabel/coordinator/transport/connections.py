@@ -4,6 +4,7 @@ aiohttp has no such totals, so memory is estimated from the bytes that it is giv
 """
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from aiohttp import StreamReader, web
 from aiohttp.typedefs import Handler
 
 from mirabel.coordinator.api.replies import RequestError, create_error_reply
+from mirabel.coordinator.transport.transfers import WRITE_TIMEOUT_S
 
 HEAD_BYTES_MAX = 32 << 10
 # The requests of one connection that have arrived and that no handler has yet.
@@ -82,6 +84,7 @@ class Connection(asyncio.Protocol):
         self._buffer_bytes = self._queued_bytes = self._request_bytes = 0
         self._queued_line_count = 0
         self._is_upgraded = False
+        self._write_timer: asyncio.TimerHandle | None = None  # while writing is paused
         self.accepted_at = time.monotonic()
         self.task: asyncio.Task[object] | None = None  # the handshake, and then each handler
         self.abandoned_timeout_s = ABANDONED_REQUEST_TIMEOUT_S
@@ -161,13 +164,16 @@ class Connection(asyncio.Protocol):
 
     def pause_writing(self) -> None:
         self._protocol.pause_writing()
+        self._check_write_progress(math.inf)
         self._record_size()
 
     def resume_writing(self) -> None:
+        self._cancel_write_timer()
         self._protocol.resume_writing()
 
     def connection_lost(self, error: Exception | None) -> None:
         self._owner.remove_connection(self)
+        self._cancel_write_timer()
         self._protocol.connection_lost(error)
         if self.task is None and self._body is not None and not self._body.is_eof():
             self._body.feed_eof()  # aiohttp would keep an answered request for 10 s to drain it
@@ -176,6 +182,22 @@ class Connection(asyncio.Protocol):
             loop = asyncio.get_running_loop()
             timer = loop.call_later(self.abandoned_timeout_s, self.task.cancel)
             self.task.add_done_callback(lambda _: timer.cancel())
+
+    def _check_write_progress(self, previous_bytes: float) -> None:
+        """Abort if the client reads nothing. One that keeps sending defeats TCP_USER_TIMEOUT."""
+        self._cancel_write_timer()
+        if self._transport is None or self._transport.is_closing():
+            return
+        if (unsent_bytes := self._transport.get_write_buffer_size()) >= previous_bytes:
+            self.abort()
+        else:
+            self._write_timer = asyncio.get_running_loop().call_later(
+                WRITE_TIMEOUT_S, self._check_write_progress, unsent_bytes
+            )
+
+    def _cancel_write_timer(self) -> None:
+        if self._write_timer is not None:
+            self._write_timer.cancel()
 
     def _estimate_queue_bytes(self) -> int:
         return self._queued_bytes + HEADER_BYTES * self._queued_line_count

@@ -237,7 +237,7 @@ class _Listener:
 
 def _limit_unsent_data(peer_socket: socket.socket) -> None:
     peer_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX)
-    # This also ends a connection whose client reads nothing, whichever reply it is blocking.
+    # This ends a connection whose client has vanished.
     peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * WRITE_TIMEOUT_S))
 
 
