@@ -48,10 +48,6 @@ class RunningSums:
         self._groups: dict[Hashable, _Group] = {}
         self._term: FloatArray = np.empty(0, np.float32)  # a new one for each update page-faults
 
-    def list_box_ids(self) -> tuple[str, ...]:
-        groups = list(self._groups.values())
-        return tuple(box_id for group in groups for box_id, _ in list(group.members))
-
     def add_update(
         self,
         round_number: int,

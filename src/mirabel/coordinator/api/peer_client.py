@@ -7,7 +7,6 @@ MessagePack, and the payload.
 import asyncio
 import contextlib
 import io
-import math
 import struct
 import weakref
 from collections import deque
@@ -94,7 +93,6 @@ def decode_frame(frame: bytes, message_type: Any) -> tuple[Any, bytes]:
 class PeerState:
     url: str
     heartbeat: Heartbeat | None = None  # its last reply, or `None` if a later exchange failed
-    answered_at: float = -math.inf
     is_same_cluster: bool = False  # as of its last reply
     call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
     sent_uploads: deque[tuple[int, str]] = field(default_factory=lambda: deque(maxlen=1024))
@@ -166,7 +164,7 @@ class PeerClient:
             if state.heartbeat is None or state.heartbeat.cluster_id != reply.cluster_id:
                 state.is_same_cluster = False
                 await self._verify_cluster(replica_id, reply.cluster_id)
-            state.heartbeat, state.is_same_cluster, state.answered_at = reply, True, loop.time()
+            state.heartbeat, state.is_same_cluster = reply, True
         except (UnavailableError, AuthorizationError, TimeoutError) as error:
             # A peer that is only slow may still answer calls. Otherwise its process may be gone.
             state.is_same_cluster &= isinstance(error, TimeoutError)

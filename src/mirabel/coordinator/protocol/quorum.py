@@ -18,7 +18,6 @@ from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.acceptor import Acceptor
 from mirabel.coordinator.protocol.messages import (
     Peers,
-    RefusalError,
     Reply,
     Request,
     UnavailableError,
@@ -33,9 +32,6 @@ class NoQuorumError(UnavailableError):
     def __init__(self, failures: Mapping[str, UnavailableError]) -> None:
         causes = "; ".join(f"{replica_id}: {error}" for replica_id, error in failures.items())
         super().__init__(f"no majority of the replicas acknowledged ({causes})")
-        self.refusal_codes = [
-            error.code for error in failures.values() if isinstance(error, RefusalError)
-        ]
 
 
 def remove_superseded(replies: Mapping[str, Reply]) -> dict[str, Reply]:
