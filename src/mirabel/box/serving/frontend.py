@@ -23,7 +23,7 @@ from mirabel.box.serving.routes import Router
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import FrameStore, remove_frames
-from mirabel.box.storage.recent_answers import RecentAnswers, compute_default_bytes
+from mirabel.box.storage.recent_answers import create_recent_answers
 from mirabel.learning.model.model import Model
 from mirabel.scheduling.settings import ServingSettings
 
@@ -42,8 +42,8 @@ class HttpFrontend:
         serving: ServingSettings,
     ) -> None:
         settings = config.server
-        self._answers = answers = RecentAnswers(
-            settings.label_store_bytes_max or compute_default_bytes(model), settings.label_timeout_s
+        self._answers = answers = create_recent_answers(
+            model, settings.label_store_bytes_max, settings.label_timeout_s
         )
         self._frames = frames = _open_frames(config, model, shared_state)
         deadline_s = config.fleet.deadline_ms / 1000

@@ -24,6 +24,8 @@ _DEFAULT_ROW_COUNT = 40_000
 _DEFAULT_ID_AND_ANSWER_BYTES = 64
 _DEFAULT_BYTES_MIN = 16 << 20
 _DEFAULT_BYTES_MAX = 256 << 20
+# By default, what exceeds so many rows is kept for this multiple of the longest delay of a label.
+_RETAINED_ROW_COUNT, _DELAY_FACTOR = 600, 1.5
 
 
 class AnsweredRequest(msgspec.Struct, gc=False):
@@ -36,6 +38,7 @@ class AnsweredRequest(msgspec.Struct, gc=False):
     version: int
     variant: int
     labelled_tasks: int = 0  # a bitmask
+    answered_at_s: float = 0.0  # set by `RecentAnswers`
 
     @property
     def row_count(self) -> int:
@@ -46,9 +49,9 @@ class AnsweredRequest(msgspec.Struct, gc=False):
         return self.answers[start : start + self.row_count]
 
 
-def compute_default_bytes(model: Model) -> int:
+def _compute_bytes(model: Model, row_count: int) -> int:
     row_bytes = model.spec.input_bytes + _REQUEST_OVERHEAD_BYTES + _DEFAULT_ID_AND_ANSWER_BYTES
-    return min(max(_DEFAULT_ROW_COUNT * row_bytes, _DEFAULT_BYTES_MIN), _DEFAULT_BYTES_MAX)
+    return min(max(row_count * row_bytes, _DEFAULT_BYTES_MIN), _DEFAULT_BYTES_MAX)
 
 
 @dataclass(slots=True)
@@ -68,13 +71,17 @@ class _Generation:
 
 
 class RecentAnswers:
-    """Eviction drops the oldest generation.
+    """Eviction drops the oldest generation: above `bytes_max`, or once no label is that late.
 
     If labels come later than the memory lasts, those of a sample of the frames still match. A
     unique id decides whether a request is in the sample, so all requests for its frame are alike.
     """
 
-    def __init__(self, bytes_max: int, timeout_s: float) -> None:
+    def __init__(self, bytes_max: int, timeout_s: float, retained_bytes: float = math.inf) -> None:
+        """`retained_bytes` are kept until `timeout_s`, however promptly labels come."""
+        self._retained_bytes = retained_bytes
+        self._now_s = 0.0
+        self._delay_max_s: float | None = None  # of the labels; infinite once one has no request
         self._sample_bytes_max = int(_SAMPLE_BYTES_FRACTION * bytes_max)
         self._bytes_max = bytes_max - self._sample_bytes_max
         self._timeout_s = timeout_s
@@ -89,6 +96,9 @@ class RecentAnswers:
         return _count_bytes(self._generations) + _count_bytes(self._samples)
 
     def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
+        self._now_s = now_s
+        for request in requests:
+            request.answered_at_s = now_s
         if now_s >= self._open_until_s:
             self.evict_expired(now_s)
             self._newest = _Generation(now_s)
@@ -111,20 +121,36 @@ class RecentAnswers:
         """Return the request with `token`, or an empty list."""
         for generation in itertools.chain(self._generations, self._samples):
             if request := generation.by_token.get(token):
-                return [request]
-        return []
+                return self._record_delay([request])
+        return self._record_delay([])
 
     def find_by_id(self, request_id: str) -> list[AnsweredRequest]:
         """Return the requests with `request_id` and `has_unique_id`, newest first."""
-        return [
+        requests = [
             request
             for generation in itertools.chain(self._generations, self._samples)
             for request in generation.by_id.get(request_id, [])[-ANSWER_COUNT_MAX_PER_ID:][::-1]
         ]
+        return self._record_delay(requests)
+
+    def _record_delay(self, requests: list[AnsweredRequest]) -> list[AnsweredRequest]:
+        delay_s = self._now_s - requests[-1].answered_at_s if requests else math.inf
+        if self._delay_max_s is None or delay_s > self._delay_max_s:
+            self._delay_max_s = delay_s
+        return requests
+
+    def _is_oldest_unneeded(self) -> bool:
+        generations, delay_s = self._generations, self._delay_max_s
+        if delay_s is None or len(generations) < 2:
+            return False
+        is_past = self._now_s - generations[-2].started_at_s > _DELAY_FACTOR * delay_s
+        return is_past and _count_bytes(generations) > self._retained_bytes
 
     def _limit_bytes(self) -> None:
         """Evict what exceeds the limits, and find how far the newest generation may grow."""
-        while (free_bytes := self._bytes_max - _count_bytes(self._generations)) < 0:
+        while self._is_oldest_unneeded():
+            self._generations.pop()
+        while _count_bytes(self._generations) > self._bytes_max:
             evicted = self._generations.pop()
             sample = _Generation(evicted.started_at_s)
             sample.add_requests(list(filter(_is_sampled, evicted.by_token.values())))
@@ -132,10 +158,20 @@ class RecentAnswers:
                 self._samples.appendleft(sample)
             while _count_bytes(self._samples) > self._sample_bytes_max:
                 self._samples.pop()
-        generation_bytes = self._bytes_max / _GENERATION_COUNT
+        free_bytes = self._bytes_max - (byte_count := _count_bytes(self._generations))
+        generation_bytes = min(self._bytes_max, max(self._retained_bytes, byte_count))
+        generation_bytes /= _GENERATION_COUNT
         self._open_bytes = min(self._newest.byte_count + free_bytes, generation_bytes)
         if self._newest.byte_count >= generation_bytes:
             self._newest, self._open_until_s = _Generation(-math.inf), -math.inf
+
+
+def create_recent_answers(model: Model, bytes_max: int | None, timeout_s: float) -> RecentAnswers:
+    """Without `bytes_max`, the size follows the model's input and the delay of the labels."""
+    if bytes_max:
+        return RecentAnswers(bytes_max, timeout_s)
+    bytes_max = _compute_bytes(model, _DEFAULT_ROW_COUNT)
+    return RecentAnswers(bytes_max, timeout_s, _compute_bytes(model, _RETAINED_ROW_COUNT))
 
 
 def _count_bytes(generations: deque[_Generation]) -> int:
