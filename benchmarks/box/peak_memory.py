@@ -32,9 +32,11 @@ PROCESS_NAMES = ("supervisor", "server", "agent", "trainer")
 LABEL_INTERVAL = 5  # frames
 
 
-def read_private_mb(process):
-    lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()
-    return sum(int(x.split()[1]) for x in lines if x.startswith(("Pss_Anon", "Pss_Shmem"))) / 976.6
+def read_private_mb(process, fields=("Pss_Anon", "Pss_Shmem")):
+    """The server's figure includes its decoders."""
+    members = [process, *(process.children() if process.ppid() != os.getpid() else ())]
+    lines = "".join(Path(f"/proc/{x.pid}/smaps_rollup").read_text() for x in members).splitlines()
+    return sum(int(x.split()[1]) for x in lines if x.startswith(fields)) / 976.6
 
 
 def read_library_mb(processes):
@@ -69,10 +71,10 @@ def wait_until_ready(port, coordinator):
     sys.exit("the coordinator has exited")
 
 
-def send_frames(config, data, rate_per_s, duration_s):
+def send_frames(config, data, rate_per_s, duration_s, label_delay_s):
     """Return the count of replies by status and version."""
     tasks, client, counts = config.fleet.model.tasks, HttpClient(), collections.Counter()
-    endpoint, labels = Endpoint(2, ("127.0.0.1", config.port)), []
+    endpoint, labels = Endpoint(2, ("127.0.0.1", config.port)), collections.deque()
     encoder = messages.InferenceEncoder(ScenePools(config.fleet.model, data.inputs, None, {}))
     first_id, start_s = messages.create_first_request_id(), time.monotonic()
 
@@ -82,16 +84,17 @@ def send_frames(config, data, rate_per_s, duration_s):
         if token and index % LABEL_INTERVAL == 0:
             for task, column in zip(tasks, data.labels, strict=True):
                 label = task.decode_label(int(column[index % len(data)]))
-                labels.append(messages.LabelEntry(task.name, label, token))
+                due_s = time.monotonic() + label_delay_s
+                labels.append((due_s, messages.LabelEntry(task.name, label, token)))
 
     for index in range(round(rate_per_s * duration_s)):
         time.sleep(max(start_s + index / rate_per_s - time.monotonic(), 0))
         request = encoder.encode_request(len(tasks), index % len(data), first_id + index)
         client.send_request(endpoint, request, record_reply, index, 0)
         client.poll_replies()
-        if len(labels) >= 60:
-            client.send_request(endpoint, messages.encode_labels(labels), lambda *_: None, None, 0)
-            labels.clear()
+        if len(labels) >= 60 and labels[59][0] <= time.monotonic():
+            request = messages.encode_labels([labels.popleft()[1] for _ in range(60)])
+            client.send_request(endpoint, request, lambda *_: None, None, 0)
     return counts
 
 
@@ -112,6 +115,7 @@ def main():
     parser.add_argument("--cores", type=int, default=2, help="of the box")
     parser.add_argument("--rate", type=float, default=250)
     parser.add_argument("--seconds", type=float, default=50)
+    parser.add_argument("--label-delay", type=float, default=0, help="seconds")
     arguments = parser.parse_args()
     box_file, coordinator_file = sorted(arguments.fleet.glob("nodes/*/config.toml"))
     config, cores = read_toml(box_file, BoxConfig), sorted(os.sched_getaffinity(0))
@@ -133,13 +137,15 @@ def main():
         print_sample("boot", max(samples, key=sum), read_library_mb(processes))
         print_sample("idle", samples[-1], read_library_mb(processes))
         del samples[:-1]
-        counts = send_frames(config, data, arguments.rate, arguments.seconds)
+        counts = send_frames(config, data, arguments.rate, arguments.seconds, arguments.label_delay)
         is_done.set()
         sampler.join()
         library_mb = read_library_mb(processes)
         print_sample("peak", max(samples, key=sum), library_mb)
         print_sample("each process's peak", list(map(max, *samples)), library_mb)
         print_sample("end", samples[-1], library_mb)
+        shared_mb = sum(read_private_mb(process, "Pss_File") for process in processes)
+        print(f"peak of the kernel's PSS: {max(map(sum, samples)) + shared_mb:.0f} MB")
         print("replies by status and version:", dict(counts))
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from mirabel.box.serving import sealed_files
+from mirabel.box import sealed_files
 from mirabel.learning.exchange.quantization import dequantize_vector, quantize_vector
 from mirabel.learning.model.model import load_model
 from mirabel.learning.policy.policies import get_policy

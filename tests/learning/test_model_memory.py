@@ -2,18 +2,21 @@
 
 import subprocess
 import sys
+import weakref
 
 import numpy as np
+import onnx
 import pytest
 import torch
 
 import mirabel
-from mirabel.box.serving.sealed_files import map_sealed_copy
+from mirabel.box.sealed_files import map_sealed_copy
 from mirabel.learning.fitting.certification import certify_model
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.model_files import decode_tensors, encode_tensors
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.model.weight_copies import copy_weights
+from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxSession
 
 SPEC = ModelSpec((TaskSpec("doors", 2),), f"{__name__}:create_backbone", input_shape=(8,))
 
@@ -55,6 +58,19 @@ def test_copies_of_a_mapped_file_take_no_memory(weights):
     assert read_anonymous_bytes() - before < weights["second"].nbytes
 
 
+def test_session_keeps_no_reference_to_its_tensors_and_never_reads_them_again():
+    graph = onnx.parser.parse_model(
+        """<ir_version: 8, opset_import: ["": 17]>
+        add (float[1, 4096] x) => (float[1, 4096] y) { y = Add(x, offsets) }"""
+    )
+    graph.graph.input[0].name = graph.graph.node[0].input[0] = INPUT_NAME
+    tensors = {"offsets": np.ones(4096, np.float32)}
+    session, reference = OnnxSession(graph, tensors, 1), weakref.ref(tensors["offsets"])
+    tensors.pop("offsets").fill(2)
+    assert reference() is None
+    assert session.compute_outputs(np.zeros((1, 4096), np.float32))[0].max() == 1
+
+
 def test_a_box_serves_and_trains_a_certified_module_without_sympy(tmp_path):
     """Importing it takes 35 MB in each process. Only certification needs it."""
     model = load_model(SPEC)
@@ -68,6 +84,7 @@ weights = model.deserialize(pathlib.Path(sys.argv[1]).read_bytes())
 assert model.prepare(weights, 1).runtime == "onnxruntime"
 features, backward = model.backbone.run_forward(weights, np.ones((2, 8), np.uint8), False)
 assert backward(np.ones_like(features))
+assert model.backbone.multiply_add_count == 8 * 4
 assert "sympy" not in sys.modules
 """
     subprocess.run([sys.executable, "-c", script, tmp_path / "model"], check=True)

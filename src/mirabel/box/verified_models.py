@@ -3,8 +3,8 @@
 import functools
 from pathlib import Path
 
+from mirabel.box.sealed_files import map_sealed_copy
 from mirabel.box.serving.priority import lock_buffer
-from mirabel.box.serving.sealed_files import map_sealed_copy
 from mirabel.box.storage.models import get_base_path, get_expected_digest
 from mirabel.learning.model.model import Model, Weights
 

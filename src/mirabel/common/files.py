@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import hashlib
 import logging
 import os
 import shutil
@@ -27,6 +28,12 @@ _COPY_CHUNK_BYTES = 256 << 10
 def compute_digest(content: Bytes) -> str:
     """Return the BLAKE3 digest of `content` in hexadecimal."""
     return blake3.blake3(content).hexdigest()
+
+
+def compute_file_digest(path: Path) -> str:
+    """As `compute_digest`, without holding the content. Raise `OSError`."""
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, blake3.blake3).hexdigest()  # type: ignore[type-var]
 
 
 def sync_directory(directory: Path) -> None:

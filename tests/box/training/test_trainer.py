@@ -9,7 +9,7 @@ import numpy as np
 import psutil
 import pytest
 
-from mirabel.box.serving import sealed_files
+from mirabel.box import sealed_files
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.box.storage.models import ModelFile, ModelStore

@@ -284,18 +284,19 @@ class LabelLogReader:
     def _read_segment(self, path: Path, end: LogPosition) -> Iterator[LabelRecord]:
         with path.open("rb") as file:
             file.seek(self._offset)
-            is_last = int(path.name) == end.segment_number
-            content = memoryview(file.read(max(end.offset - self._offset, 0) if is_last else -1))
-        while len(content) > _HEADER.size:
-            length, checksum = _HEADER.unpack_from(content)
-            body = content[_HEADER.size : _HEADER.size + length]
-            # A power loss can leave zeros, which are an empty body with a valid checksum.
-            if length == 0 or len(body) < length or zlib.crc32(body) != checksum:
-                return
-            content = content[_HEADER.size + length :]
-            self._offset += _HEADER.size + length
-            if record := _decode_record(bytes(body)):
-                yield record
+            end_offset = os.fstat(file.fileno()).st_size
+            if int(path.name) == end.segment_number:
+                end_offset = min(end_offset, end.offset)
+            while len(header := file.read(_HEADER.size)) == _HEADER.size:
+                length, checksum = _HEADER.unpack(header)
+                # A power loss can leave zeros, which are an empty body with a valid checksum.
+                if not 0 < length <= end_offset - self._offset - _HEADER.size:
+                    return
+                if len(body := file.read(length)) < length or zlib.crc32(body) != checksum:
+                    return
+                self._offset += _HEADER.size + length
+                if record := _decode_record(body):
+                    yield record
 
 
 def merge_records(records: Iterable[LabelRecord]) -> Iterator[LabelRecord]:

@@ -18,6 +18,7 @@ from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
+from mirabel.box.sealed_files import map_sealed_copy
 from mirabel.common.files import (
     Bytes,
     compute_digest,
@@ -154,9 +155,9 @@ class ModelStore:
             self.read_model(file)
         return self._base_digests.get(file)
 
-    def read_base(self, digest: str) -> bytes:
-        """It is not mapped, since a read error would then be SIGBUS and not `OSError`."""
-        return get_base_path(self._directory, digest).read_bytes()
+    def read_base(self, digest: str) -> memoryview:
+        """Return the server's copy, if the file still equals that."""
+        return map_sealed_copy(get_base_path(self._directory, digest))[0]
 
     def check_writable(self, byte_count: int) -> None:
         """Raise `OSError` unless the disk can store `byte_count` more bytes."""

@@ -1,6 +1,8 @@
 """Import a user's backbone factory, call it, and check the backbone that it returns."""
 
+import contextlib
 import pkgutil
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -49,6 +51,9 @@ def import_factory_before_fork(name: str) -> None:
     use_single_arena()  # or each child inherits the thread's heap, and fills two
     with ThreadPoolExecutor(1) as executor:
         executor.submit(import_factory, name).result()
+        if "torch" in sys.modules:  # the children would each import ONNX Runtime
+            with contextlib.suppress(InputError):
+                executor.submit(import_factory, "mirabel:TorchBackbone").result()
 
 
 def create_checked_backbone(spec: ModelSpec) -> CheckedBackbone:

@@ -82,8 +82,8 @@ class OnnxSession:
                 value = onnx.helper.make_tensor_value_info(name, data_type, array.shape)
                 proto.graph.input.append(value)
         if is_optimized:
-            self._values = list(map(onnxruntime.OrtValue.ortvalue_from_numpy, arrays.values()))
-            options.add_external_initializers(list(arrays), self._values)
+            values = list(map(onnxruntime.OrtValue.ortvalue_from_numpy, arrays.values()))
+            options.add_external_initializers(list(arrays), values)
         self._session = onnxruntime.InferenceSession(
             proto.SerializeToString(), options, providers=["CPUExecutionProvider"]
         )

@@ -25,6 +25,7 @@ from mirabel.learning.model.backbone import (
 from mirabel.learning.model.factories import are_features_close, create_probe_inputs
 from mirabel.learning.model.scales import Anchoring, ScaledLayer, ScaledNetwork
 from mirabel.learning.model.spec import FeatureMap, ModelSpec
+from mirabel.learning.model.weight_copies import PerturbedWeights
 
 try:
     import torch
@@ -89,8 +90,8 @@ class TorchBackbone:
         self._has_state: bool | None = None  # known once PyTorch has served a version
         module = self._create_seeded_module(0)
         _check_module(module, spec)
-        weights = _copy_weights(module)
-        self._weights_by_seed = {0: weights}  # saves the first caller a second module
+        weights = torch_modules.get_arrays(module)
+        self._weights_by_seed: dict[int, Weights] = {}  # saves the first caller a second module
         self._parameter_names = [
             name for name, tensor in module.named_parameters() if tensor.requires_grad
         ]
@@ -113,7 +114,7 @@ class TorchBackbone:
             for alias, tensor in saved_tensors.items()
             if (name := names.get(id(tensor), alias)) != alias
         }
-        self._template, self.feature_count = self._probe_module(module, weights)
+        self._template, self.feature_count = self._probe_module(module)
         # What the factory's modules have in common. Copies of a template share nothing.
         self._shared_modules: list[Any] = []
         self._shared_tensor_names: list[str] = []
@@ -233,19 +234,21 @@ class TorchBackbone:
         if not isinstance(graph, str):
             yield from generate_candidates(OnnxGraph(graph), weights, self._scale_inputs(inputs))
 
-    def _probe_module(self, module: Any, initial_weights: Weights) -> tuple[Any, int]:
+    def _probe_module(self, module: Any) -> tuple[Any, int]:
         """Return a template, or `None` if its copies differ from `module`, and the feature count.
 
         A copy misses a tensor that the module reaches through a global. Only other weights than
         the initial ones show that, so `module` holds others until this returns.
         """
-        weights = _perturb_weights(initial_weights)
+        weights = PerturbedWeights(torch_modules.get_arrays(module))
         inputs = create_probe_inputs(self._spec, 1)
         template, actual = None, np.empty(0, np.float32)
         if not torch_modules.has_hidden_reference(module):
             with contextlib.suppress(Exception):  # a fault of the module is raised again below
                 template = torch_modules.create_template(module)
                 actual = self._run_module(torch_modules.copy_template(template, weights), inputs)
+        self._weights_by_seed[0] = initial_weights = _copy_weights(module)  # that copy is freed
+        weights = PerturbedWeights(initial_weights)
         try:
             expected = self._run_module(
                 torch_modules.rebuild_module(lambda: module, weights), inputs
@@ -370,7 +373,7 @@ class TorchBackbone:
         if self._trace.uses_memory:
             return _MEMORY_REFUSAL
         module_weights = {name: weights[name] for name in self._zero_weights}
-        module, other = map(self.create_module, (module_weights, _perturb_weights(module_weights)))
+        module, other = map(self.create_module, (module_weights, PerturbedWeights(module_weights)))
         try:
             graph: bytes = export_graph(module, other, self._spec.input_shape).SerializeToString()
         except UnsupportedModuleError as error:
@@ -464,21 +467,6 @@ def _create_block_inputs(spec: ModelSpec) -> Array:
         if size > _BLOCK_SIDE:
             inputs = inputs.take(np.arange(size) // _BLOCK_SIDE, axis)
     return inputs
-
-
-def _perturb_weights(weights: Weights) -> Weights:
-    """Change every floating-point tensor, zeros included, and keep variances positive."""
-    generator = np.random.default_rng(0)
-
-    def perturb_tensor(tensor: Array) -> Array:
-        offsets = generator.standard_normal(tensor.shape[-1:]) / 100
-        offsets = np.abs(offsets) if tensor.ndim < 2 else offsets
-        return np.asarray(tensor + offsets.astype(tensor.dtype))
-
-    return {
-        name: perturb_tensor(tensor) if tensor.dtype.kind == "f" else tensor
-        for name, tensor in weights.items()
-    }
 
 
 def _run_in_passes(compute_features: Callable[[Array], FloatArray], inputs: Array) -> FloatArray:

@@ -46,6 +46,7 @@ _ARGUMENT_NAMES: dict[Any, tuple[str, ...]] = {
 _EPSILON = 1e-5  # added to a variance, unless the layer has its own
 _DEVIATION_MIN = 1e-6
 _MEASURED_BATCH_SIZE = 16
+_CACHED_VALUE_COUNT = 1 << 17  # their float32 copies stay in the L2 cache
 
 
 class ModuleSource(Protocol):
@@ -297,16 +298,16 @@ class TorchScaledNetwork:
 
     def _call_hook(self, hook: LayerHook, index: int, call: _Call, values: Any) -> tuple[Any, Any]:
         """Return the scale and offset of a batch norm whose input is `values`."""
-        channels, axes = self._channels[index], [*range(2, values.ndim)]
+        channels = self._channels[index]
         anchor_mean, anchor_deviation = (
             self._anchor_mean[channels],
             self._anchor_deviation[channels],
         )
         slope, intercept, _ = _describe_normalization(call)
-        values = values.float()
-        mean = values.mean(axes, keepdim=True)
-        variance = (values - mean).square_().mean(axes) * (slope / anchor_deviation) ** 2
-        mean = (slope * mean.flatten(1) + intercept - anchor_mean) / anchor_deviation
+        parts = values.split(max(_CACHED_VALUE_COUNT // values[0].numel(), 1))
+        mean, variance = map(torch.cat, zip(*map(_measure_rows, parts), strict=True))
+        variance *= (slope / anchor_deviation) ** 2
+        mean = (slope * mean + intercept - anchor_mean) / anchor_deviation
         moments = torch.stack([mean, variance + mean**2], dim=1).numpy()
         gain, shift = map(torch.tensor, hook.function(channels, moments))
         return anchor_deviation * (1 + gain), anchor_mean + anchor_deviation * shift
@@ -371,9 +372,11 @@ class TorchScaledNetwork:
             shape = (-1, *[1] * (values.ndim - 2))
             factor = scale / deviation.clone()  # other layers write to its storage
             bias = offset + factor * (intercept - mean)
-            values = torch.addcmul(bias.view(shape), values, (factor * slope).view(shape))
-            if math.isinf(value_count_min) and values.ndim > 2:  # the next layer is faster
-                values = values.to(output.dtype)
+            if math.isinf(value_count_min) and values.ndim > 2:  # one pass, with no float32 copy
+                identity = (torch.zeros_like(mean), torch.full_like(mean, 0.5))
+                values = functional.batch_norm(values, *identity, factor * slope, bias, eps=0.5)
+            else:
+                values = torch.addcmul(bias.view(shape), values, (factor * slope).view(shape))
             return values.reshape(output.shape)
         batch_mean, variance = torch.zeros_like(mean), torch.zeros_like(mean)
         values = functional.batch_norm(
@@ -389,6 +392,13 @@ def has_fast_bfloat16() -> bool:
     """Without these instructions, bfloat16 is emulated and slower than float32."""
     flags = Path("/proc/cpuinfo").read_text().split()
     return not {"avx512_bf16", "amx_bf16", "bf16"}.isdisjoint(flags)
+
+
+def _measure_rows(values: Any) -> tuple[Any, Any]:
+    """Return the mean and the variance of each row's channels."""
+    values, axes = values.float(), [*range(2, values.ndim)]
+    mean = values.mean(axes, keepdim=True)
+    return mean.flatten(1), (values - mean).square_().mean(axes)
 
 
 def _are_finite(*arrays: FloatArray) -> bool:

@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.flop_counter import FlopCounterMode
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils.flop_counter import flop_registry
 
 from mirabel.learning.model.backbone import (
     FactoredGradient,
@@ -36,11 +37,29 @@ class _LayerCall(NamedTuple):
     output_edge: Any
 
 
+class _FlopCounter(TorchDispatchMode):  # type: ignore[misc]
+    """PyTorch's own counter imports the compiler, which takes 70 MB and 2 s."""
+
+    flop_count, supports_higher_order_operators = 0, True
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def __torch_dispatch__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        result = function(*arguments, **(keywords or {}))
+        if count_flops := flop_registry.get(getattr(function, "overloadpacket", None)):
+            self.flop_count += count_flops(*arguments, **(keywords or {}), out_val=result)
+        return result
+
+
 def count_multiply_adds(run_module: Callable[[], Any]) -> int:
     """Return the multiply-adds of the matrix products and convolutions in `run_module()`."""
-    with FlopCounterMode(display=False) as counter:
+    with _FlopCounter() as counter:
         run_module()
-    return int(counter.get_total_flops()) // 2
+    return int(counter.flop_count) // 2
 
 
 def run_traced_forward(

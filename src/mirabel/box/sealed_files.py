@@ -12,7 +12,7 @@ import weakref
 from pathlib import Path
 
 from mirabel.box import memory_files
-from mirabel.common.files import compute_digest
+from mirabel.common.files import compute_digest, compute_file_digest
 from mirabel.common.mappings import CopyableMapping
 
 _NAME = "mirabel-model"
@@ -25,6 +25,9 @@ _CACHE_LINE_BYTES = 64
 
 def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
     """Return the content of `path` and its digest. The kernel frees a copy with its last user."""
+    digest = compute_file_digest(path)
+    if shared := _map_linked_copy(digest, -path.stat().st_size % _CACHE_LINE_BYTES):
+        return shared, digest
     with contextlib.ExitStack() as stack, path.open("rb") as file:
         copy = stack.enter_context(os.fdopen(memory_files.create_memory_file(_NAME), "wb"))
         offset = copy.write(bytes(-os.fstat(file.fileno()).st_size % _CACHE_LINE_BYTES))
@@ -36,19 +39,22 @@ def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
         buffer = CopyableMapping(copy.fileno())
         weakref.finalize(buffer, stack.pop_all().close)
     digest = compute_digest(content := memoryview(buffer)[offset:])
-    # A user has at most 256 links, so stale ones are overwritten and need no pruning.
-    link = _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}"
-    if shared := _map_linked_copy(link, offset, digest):
-        content = shared
-    else:
-        with contextlib.suppress(OSError):
-            link.unlink(missing_ok=True)
-            link.symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
+    if shared := _map_linked_copy(digest, offset):  # another process was making one too
+        return shared, digest
+    with contextlib.suppress(OSError):
+        _get_link(digest).unlink(missing_ok=True)
+        _get_link(digest).symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
     return content, digest
 
 
-def _map_linked_copy(link: Path, offset: int, digest: str) -> memoryview | None:
+def _get_link(digest: str) -> Path:
+    """A user has at most 256 links, so stale ones are overwritten and need no pruning."""
+    return _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}"
+
+
+def _map_linked_copy(digest: str, offset: int) -> memoryview | None:
     """The link is not trusted: it may be stale, and name any descriptor of any process."""
+    link = _get_link(digest)
     with contextlib.suppress(OSError, ValueError):
         if link.readlink().readlink().name.startswith(f"memfd:{_NAME}"):
             with os.fdopen(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:

@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from mirabel.box import sealed_files
 from mirabel.box.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
-from mirabel.box.serving import sealed_files
-from mirabel.box.serving.sealed_files import map_sealed_copy
+from mirabel.box.sealed_files import map_sealed_copy
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
