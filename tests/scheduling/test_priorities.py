@@ -7,7 +7,7 @@ from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.plan import Entry, Plan
 from mirabel.scheduling.settings import TaskServingSettings
-from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
+from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box, stop_periodically
 
 HAZARD, HAZARD_TIMEOUT_S = 2, 0.06
 CPU = {"budget": 154, "costs": ComputeCosts(batch_overhead_units=0.05), "is_replaying": False}
@@ -29,6 +29,18 @@ def test_hazards_meet_60_ms_beside_twice_the_capacity(capacity_per_s, answered_m
     outcomes = simulate_hazards(arrivals_s, tasks, **options)
     assert outcomes.get_refused_fraction(tasks == HAZARD) <= 0.001
     assert np.isfinite(outcomes.latencies_s).sum() / 60 > answered_min_per_s
+
+
+@pytest.mark.parametrize("capacity_per_s", [90, 154])
+def test_camera_meets_60_ms_through_unforeseen_stalls_of_22_ms(capacity_per_s):
+    """That exceeds the margin of a 60 ms timeout, so they must not wait until they are due."""
+    surge_s, _ = draw_arrivals((2 * capacity_per_s,), 60)
+    arrivals_s = np.sort(np.concatenate([surge_s, np.arange(0, 60, 1 / 30)]))
+    tasks = np.where(np.isin(arrivals_s, surge_s), 0, HAZARD)
+    options = CPU | {"budget": capacity_per_s, "get_resume_time": stop_periodically(0.022, 1.3)}
+    settings = {"hazards": TaskServingSettings(1, 1000 * HAZARD_TIMEOUT_S)}
+    outcomes = simulate_hazards(arrivals_s, tasks, tasks=settings, **options)
+    assert outcomes.get_refused_fraction(tasks == HAZARD) <= 0.002
 
 
 @pytest.mark.parametrize(("priority", "is_served"), [(1, True), (3, False), (5, False)])

@@ -19,21 +19,25 @@ def create_core(worker_count):
     return ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(OVERHEAD_S, ROW_S, worker_count))
 
 
-def simulate_workers(worker_count, rates_per_s, timeouts_s, drain_times_s=()):
+def simulate_workers(worker_count, rates_per_s, timeouts_s, drain_times_s=(), idle_times_s=None):
     """Return each route's latencies, with NaN for a refusal, and how long each drain took.
 
     The second route has priority 1. A batch takes up to 30% longer than the calibrated time.
+    With `idle_times_s`, the box has a drift, and that list gets the intervals with an idle worker.
     """
     core, generator = create_core(worker_count), np.random.default_rng(0)
+    core.has_drift = idle_times_s is not None
     arrivals = deque(
         zip(*map(np.ndarray.tolist, draw_arrivals(rates_per_s, DURATION_S)), strict=True)
     )
     latencies_s, running, now_s = ([], []), [], 0.0
     drain_times_s, drain_durations_s = deque([*drain_times_s, math.inf]), []
     while arrivals or running:
-        wake_s = core.plan_wait(now_s, math.inf)[0]
+        previous_s, wake_s = now_s, core.plan_wait(now_s, math.inf)[0]
         now_s = min([wake_s, *(events[0][0] for events in (arrivals, running) if events)])
         core.record_wake(now_s)
+        if core.has_drift and len(running) < worker_count:
+            idle_times_s.append(now_s - previous_s)
         while running and running[0][0] <= now_s:
             _, duration_s, batch = heapq.heappop(running)
             core.finish_batch(duration_s, now_s, batch=batch)
@@ -66,15 +70,34 @@ def test_overload_keeps_every_worker_busy_and_no_answer_late(worker_count):
     assert np.isfinite(latencies_s).sum() > 0.98 * capacity * DURATION_S
 
 
+@pytest.mark.parametrize(("worker_count", "load"), [(2, 1.2), (4, 1.2), (4, 2), (8, 1.2)])
+def test_allowance_of_a_drift_gives_one_core_to_the_trainer(worker_count, load):
+    arguments = (worker_count, [load * compute_capacity(worker_count)], [DEADLINE_S])
+    steady_s, *_ = simulate_workers(*arguments)
+    drifting_s, *_ = simulate_workers(*arguments, idle_times_s=(idle_times_s := []))
+    assert np.nanmax(drifting_s) <= DEADLINE_S
+    extra_fraction = np.isnan(drifting_s).mean() - np.isnan(steady_s).mean()
+    assert 0.02 < extra_fraction < 7 * 0.015
+    assert sum(idle_times_s) / DURATION_S > 0.8 * extra_fraction * load * worker_count
+
+
+def test_drift_refuses_nothing_more_while_the_workers_have_idle_time():
+    arguments = (4, [0.93 * compute_capacity(4)], [DEADLINE_S])
+    drifting_s, *_ = simulate_workers(*arguments, idle_times_s=[])
+    assert np.isnan(drifting_s).mean() < np.isnan(simulate_workers(*arguments)[0]).mean() + 0.005
+
+
 def test_idle_worker_takes_a_request_at_once():
     core = create_core(3)
     assert {core.submit(index, (0,), 1, 0.0, DEADLINE_S, 0.0) for index in range(4)} == {None}
     assert [list_requests(core.start_batch(0.0)) for _ in range(3)] == [[0], [1], [2, 3]]
 
 
-def test_urgent_requests_are_on_time_beside_an_overload_and_its_swaps():
+@pytest.mark.parametrize("idle_times_s", [None, []], ids=["steady", "drift"])
+def test_urgent_requests_are_on_time_beside_an_overload_and_its_swaps(idle_times_s):
     rates_per_s, timeouts_s = [2 * compute_capacity(4), 30], [DEADLINE_S, 0.06]
-    *latencies_s, drains_s = simulate_workers(4, rates_per_s, timeouts_s, [1, 2, 3, 4, 5])
+    arguments = (4, rates_per_s, timeouts_s, [1, 2, 3, 4, 5], idle_times_s)
+    *latencies_s, drains_s = simulate_workers(*arguments)
     assert np.nanmax(latencies_s[0]) <= DEADLINE_S
     assert np.max(latencies_s[1]) <= 0.06
     assert len(drains_s) == 5 and max(drains_s) < DEADLINE_S

@@ -17,6 +17,7 @@ for an arrival before `idle_until_s`. `ReplayCore` has shortcuts for that loop.
 """
 
 import copy
+import functools
 import math
 from collections.abc import Callable
 from typing import Generic, Literal
@@ -189,7 +190,7 @@ class ServingCore(Generic[R]):
         entry = Entry(
             request, camera, row_count, decode_s, deadline_s, margin_factor, due_s, is_pipelined
         )
-        entry.spare_s, is_urgent, reserve_s = spare_s, False, 0.0
+        entry.spare_s, entry.priority, is_urgent, reserve_s = spare_s, priority, False, 0.0
         if priority != DEFAULT_PRIORITY or self._priorities.is_active:
             timeout_s = deadline_s - arrival_s
             is_urgent = self._priorities.record_request(priority, route, work_s, timeout_s, now_s)
@@ -200,13 +201,17 @@ class ServingCore(Generic[R]):
         if now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
         lacks_reserve = is_urgent and finish_s + reserve_s > due_s
-        if finish_s > due_s or (lacks_reserve and self._priorities.is_light(priority)):
+        must_overtake = finish_s > due_s or (lacks_reserve and self._priorities.is_light(priority))
+        # A short timeout has a small margin, so the highest priority does not wait until it is due.
+        goes_first = is_urgent and margin_factor < 1.0 and not reserve_s
+        if must_overtake or goes_first:
             may_overtake = is_urgent or not (reserve_s or arrivals.is_heavy(route))
             may_overtake = may_overtake and any(
                 margin_factor < 1.0 or other.decode_s > 2 * _EXPENSIVE_DECODE_S for other in batches
             )
             cameras = self.stable_cameras if self.reserves_second_pass else ()
-            if may_overtake and plan.try_overtake(entry, start_s, cameras, reserve_s):
+            overtake = functools.partial(plan.try_overtake, entry, start_s, cameras, reserve_s)
+            if may_overtake and ((goes_first and overtake(True)) or (must_overtake and overtake())):
                 self.idle_until_s = -math.inf
                 arrivals.admitted_s[route] += work_s
                 arrivals.admitted_row_count += row_count
@@ -461,8 +466,31 @@ class ServingCore(Generic[R]):
             return False
         if running[0].is_reservation or plan.batches[0].is_reservation:
             return False
+        if len(running) == self.latency.worker_count - 1 and self._withhold_worker(now_s):
+            return False
         # Requests that were admitted before a drain was planned may have no time for it.
         return not plan.is_draining or plan.compute_slack(now_s) < -self.host.guard_s
+
+    def _withhold_worker(self, now_s: float) -> bool:
+        """Leave the last free worker's core to training, while no admitted request needs it.
+
+        The trainer has one thread, so idling every worker would waste most of the allowance.
+        """
+        plan, budget = self._plan, self._budget
+        if not isinstance(plan, ParallelPlan) or plan.is_draining:
+            return False
+        if now_s < plan.withheld_until_s:
+            if plan.compute_slack(now_s) >= 0:
+                return True
+        elif self._may_wait and budget.may_reserve and self.utilization > 1:
+            reserve_s = self._compute_reserve(DEFAULT_PRIORITY, self._deadline_s, self._deadline_s)
+            for duration_s in (self._deadline_s, self._deadline_s / 3):
+                plan.withheld_until_s = now_s + duration_s
+                if plan.compute_slack(now_s) >= reserve_s:
+                    budget.debt_row_count = duration_s * self._arrivals.compute_service_rate()
+                    return True
+        plan.withheld_until_s = -math.inf
+        return False
 
     def _record_wait(self, start_s: float) -> None:
         ready_s = self._free_at_s if self._free_at_s > self._planned_at_s else self._planned_at_s
@@ -482,7 +510,8 @@ class ServingCore(Generic[R]):
         """
         if (timeout_s := self._priorities.get_urgent_timeout()) < math.inf:
             timeout_s -= math.sqrt(timeout_s / self._deadline_s) * self.host.margin_s
-        self._plan.limit_duration(timeout_s / (2 if self._has_overhead else 4))
+        rounded_s = timeout_s / 4 - self.latency.row_s / 2  # the row that fills it exceeds this
+        self._plan.limit_duration(timeout_s / 2 if self._has_overhead else rounded_s)
         self._waiting_row_count_max = 0
 
     def _compute_reserve(self, priority: int, wait_s: float, wait_max_s: float) -> float:
@@ -539,12 +568,13 @@ class ServingCore(Generic[R]):
         elif self._lead_s > 0:
             budget.debt_row_count += row_count * min(1.0, self._lead_s / work_s)
             self._lead_s -= work_s
+        elif self._is_parallel:
+            pass  # see `_withhold_worker`
         elif self._is_overloaded and self._may_wait and budget.may_reserve:
             # Waiting has not used the allowance, so the queue drains and the device then idles.
             _, drained_s = self._plan.find_batch(0, max(self._free_at_s, now_s), 0.0)
             self._reserved_until_s = drained_s + self._deadline_s
-            rows_per_s = self.latency.worker_count * self._arrivals.compute_service_rate()
-            budget.debt_row_count = self._deadline_s * rows_per_s
+            budget.debt_row_count = self._deadline_s * self._arrivals.compute_service_rate()
         return reason
 
     def _update_estimates(self, now_s: float) -> None:

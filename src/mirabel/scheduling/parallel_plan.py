@@ -17,6 +17,7 @@ class ParallelPlan(Plan[R]):
         super().__init__(latency, batch_rows_max)
         self._running = running
         self._is_repairing = False
+        self.withheld_until_s = -math.inf  # one worker starts no batch before this
 
     def limit_duration(self, duration_s: float) -> None:
         super().limit_duration(duration_s)
@@ -63,7 +64,10 @@ class ParallelPlan(Plan[R]):
         ends_s = sorted([batch.end_s if batch.end_s > start_s else start_s for batch in running])
         if running and (self.is_draining or running[0].is_reservation):
             return [ends_s[-1]] * worker_count
-        return [start_s] * (worker_count - len(running)) + ends_s
+        free_times_s = [start_s] * (worker_count - len(running)) + ends_s
+        if self.withheld_until_s > free_times_s[0] and not self.is_draining:
+            heapq.heapreplace(free_times_s, self.withheld_until_s)
+        return free_times_s
 
     def _assign_batch(self, batch: Batch[R], free_times_s: list[float]) -> float:
         """Return when `batch` ends."""

@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.settings import DEFAULT_PRIORITY
 
 R = TypeVar("R")
 
@@ -26,6 +27,7 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
     due_s: float  # its deadline less its margin at admission
     is_pipelined: bool = False  # its reply waits for those of earlier requests
     spare_s: float = 0.0  # the part of `decode_s` that only protects other requests
+    priority: int = DEFAULT_PRIORITY
 
 
 class Batch(msgspec.Struct, Generic[R], gc=False):
@@ -104,25 +106,32 @@ class Plan(Generic[R]):
         return is_other_model * self._latency.overhead_s
 
     def try_overtake(
-        self, new: Entry[R], start_s: float, cameras: tuple[int, ...], reserve_s: float
+        self,
+        new: Entry[R],
+        start_s: float,
+        cameras: tuple[int, ...],
+        reserve_s: float,
+        is_by_priority: bool = False,
     ) -> bool:
         """Divide the queue again with `new`, earliest due time first, if all stay on time.
 
+        With `is_by_priority`, due times order only the entries of one priority.
         The last entry must keep `reserve_s` of slack, for priorities above that of `new`.
         A second pass is reserved for `cameras`. Like a repair, this drops a reservation.
         """
         previous = self.batches.copy()
         queue = [entry for batch in previous for entry in batch.entries]
         # A pipelined reply may wait for any earlier entry, which therefore inherits its due time.
-        limit_s, items = math.inf, []
+        priority_max, limit_s, items = math.inf, math.inf, []
         for entry in reversed([*queue, new]):
-            items.append((min(entry.due_s, limit_s), entry))
+            priority = min(is_by_priority * entry.priority, priority_max)
+            items.append(((priority, min(entry.due_s, limit_s)), entry))
             if entry.is_pipelined:
-                limit_s = items[-1][0]
+                priority_max, limit_s = items[-1][0]
         items.reverse()
         items.sort(key=lambda item: item[0])  # stable, so that ties keep their order
         self.batches.clear()
-        for due_s, entry in items:
+        for (_, due_s), entry in items:
             pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
             work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
             batch, finish_s = self.find_batch(entry.row_count, start_s, work_s, pass_s)
