@@ -5,13 +5,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psutil
 import pytest
 from torch import nn
 
 from mirabel.box.serving import workers
 from mirabel.box.serving.models import ModelLoader
+from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from tests.box.serving.test_encoded_images import encode_base64_request, encode_image
 from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
 from tests.support.waiting import wait_until
 
@@ -58,6 +61,25 @@ def test_slow_batch_delays_a_swap_and_no_other_batch(server):
     (server.directory / "release").touch()
     assert client.read_reply().document["model_version"] == "1"
     wait_until(lambda: server.shared_state.get_serving_version() == 2)
+
+
+def test_images_are_answered_by_their_decoders_and_after_those_have_died(server):
+    decoders = psutil.Process(server.pid).children()
+    assert len(decoders) == WORKER_COUNT
+    assert all(decoder.num_fds() == 4 for decoder in decoders)
+    files = [encode_image("JPEG"), encode_image("PNG", seed=1)]
+    images = np.stack([decode_image(file, SPEC.input_shape) for file in files])
+    expected = server.predict_probabilities(1, images).ravel()
+    switch_counts = [decoder.num_ctx_switches().voluntary for decoder in decoders]
+    for is_killed in (False, True):
+        for decoder in decoders if is_killed else ():
+            decoder.kill()
+        for _ in range(WORKER_COUNT + 1):
+            reply = server.send_request(encode_base64_request(files))
+            np.testing.assert_allclose(reply.document["outputs"][1]["data"], expected, atol=1e-5)
+            assert server.send_request(encode_base64_request([files[0][:-40]])).status == 400
+        for decoder, count in () if is_killed else zip(decoders, switch_counts, strict=True):
+            assert decoder.num_ctx_switches().voluntary > count
 
 
 @pytest.mark.parametrize("server", [(3, 3, 3, 1, 3, 3)], indirect=True)

@@ -10,7 +10,7 @@ import numpy as np
 
 from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.adaptation import AdaptedModelReader
-from mirabel.common.errors import InputError
+from mirabel.box.serving.decoders import Decoders, decode_requests
 from mirabel.learning.model.backbone import Array, FloatArray
 from mirabel.learning.model.detections import attach_image_size
 from mirabel.learning.model.model import Model, PreparedModel
@@ -70,18 +70,24 @@ def has_same_runtime(first: LoadedModel, second: LoadedModel) -> bool:
     return is_same and first.worker_count == second.worker_count
 
 
-def decode_images(model: Model, requests: Sequence[Inference]) -> None:
+def decode_images(
+    model: Model, requests: Sequence[Inference], decoders: Decoders | None = None
+) -> None:
     """A request with an invalid file keeps its rows in the batch, as zeros."""
-    for request in requests:
-        if (images := request.images) is not None:
-            request.images = None
-            try:
-                request.inputs = images.decode_rows()
-                if model.detectors:
-                    request.image_sizes = images.list_sizes()
-            except InputError as error:
-                request.inputs = bytes(request.row_count * model.spec.input_bytes)
-                request.error = str(error)
+    pending = [(request, request.images) for request in requests if request.images is not None]
+    decode = decoders.decode_requests if decoders else decode_requests
+    results = decode([images for _, images in pending])
+    for (request, images), result in zip(pending, results, strict=True):
+        request.images = None
+        if isinstance(result, str):
+            request.inputs, request.error = (
+                bytes(request.row_count * model.spec.input_bytes),
+                result,
+            )
+            continue
+        request.inputs = result
+        if model.detectors:
+            request.image_sizes = images.list_sizes()
 
 
 def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchResult | None:

@@ -13,6 +13,7 @@ from mirabel.box.serving.batches import (
     create_probe,
     has_same_runtime,
 )
+from mirabel.box.serving.decoders import Decoders
 from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
@@ -46,6 +47,7 @@ class InferenceEngine:
 
     def __init__(self, device: Device, shared_state: SharedState, deadline_s: float) -> None:
         self.counters = ServingCounters()
+        self.decoders = Decoders()  # for several workers
         self.cameras = shared_state.cameras
         self.core: ReplayCore[Inference] | None = None
         self.loaded: LoadedModel | None = None
@@ -102,7 +104,7 @@ class InferenceEngine:
             elif self._workers is None:
                 descriptor = self._shared_state.announcement_descriptor
                 self._workers = WorkerPool(
-                    loaded.worker_count, self._device, descriptor, self._answer_batch
+                    loaded.worker_count, self._device, self.decoders, descriptor, self._end_batch
                 )
             self.core.stable_cameras = loaded.stable_cameras
             # Scales fit one camera's statistics. A whole model's variant hardly harms the others.
@@ -302,15 +304,15 @@ class InferenceEngine:
         is_swapping = self.next_loaded is not None
         if not (may_start and is_swapping):  # the caller tries to swap after the last batch ends
             workers.finish_batches(core)
-        if may_start and self.loaded:
+        # The loop reads input throughout, so a free worker waits neither for that nor for answers.
+        if self.loaded and (may_start or not is_swapping):
             core.drain_workers(is_swapping)
             workers.start_batches(core, self.loaded, self._reservation)
         core.drain_workers(is_swapping)
 
-    def _answer_batch(self, requests: list[Inference], completion: Completion) -> None:
+    def _end_batch(self, requests: list[Inference], completion: Completion) -> None:
         self.counters.batch_count += 1
         self._finished.append((requests, completion))
-        self._send_answers()
 
     def _run_device(self, core: ReplayCore[Inference], now_s: float, until_s: float) -> bool:
         """Return whether a batch has started."""

@@ -39,6 +39,10 @@ _WORKER_COUNT_MAX = 16  # one event loop cannot feed more
 _RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S = 2.0, 60.0
 
 
+def count_workers() -> int:
+    return min(count_available_cores(), _WORKER_COUNT_MAX)
+
+
 class ModelLoader:
     """Never yields an older version after a newer one, whatever is announced."""
 
@@ -146,7 +150,7 @@ class ModelLoader:
 
     def _prepare_model(self, model: Model, weights: Weights) -> tuple[PreparedModel, int]:
         """Return it with its number of workers. A single worker's batch uses every core."""
-        core_count = min(count_available_cores(), _WORKER_COUNT_MAX)
+        core_count = count_workers()
         # A user's code may not be safe to run in several threads, and holds the GIL.
         if (
             core_count == 1

@@ -18,7 +18,6 @@ SERVER_REAL_TIME_PRIORITY = 2
 _PRELOADED_BYTES_MAX = 16 << 20
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
-_TIME_SLICE_NS = 100_000
 _CROWDED_WAIT_S = 0.0015
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
@@ -49,13 +48,13 @@ def lower_priority(niceness: int) -> None:
         os.sched_setparam(0, os.sched_param(SERVER_REAL_TIME_PRIORITY - 1))
 
 
-def shorten_time_slice() -> None:
+def shorten_time_slice(slice_s: float) -> None:
     """From Linux 6.12 on, a thread with a short slice preempts others when it wakes up.
 
     That needs no privilege, and leaves the thread's share of the CPU as it is.
     """
     if number := _SCHED_SETATTR_NUMBERS.get(platform.machine()):
-        attributes = (os.SCHED_OTHER, 0, os.nice(0), 0, _TIME_SLICE_NS, 0, 0)
+        attributes = (os.SCHED_OTHER, 0, os.nice(0), 0, round(1e9 * slice_s), 0, 0)
         _libc.syscall(number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *attributes), 0)
 
 

@@ -19,12 +19,13 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
 from mirabel.box.serving.batches import Inference, LoadedModel, has_same_runtime
+from mirabel.box.serving.decoders import Decoders
 from mirabel.box.serving.device import Device
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.frontend import HttpFrontend
 from mirabel.box.serving.inputs import get_cpu_slowdown
-from mirabel.box.serving.models import ModelLoader
+from mirabel.box.serving.models import ModelLoader, count_workers
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     compute_crowded_wait,
@@ -34,16 +35,18 @@ from mirabel.box.serving.priority import (
     raise_priority,
     shorten_time_slice,
 )
+from mirabel.box.serving.protocol import accepts_encoded_images
 from mirabel.box.serving.refusals import REFUSAL_ERRORS
 from mirabel.box.serving.reservations import InterleavedMeasurer, wait_for_loader
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.box.shared_state import SharedState
-from mirabel.common.allocator import keep_freed_memory
+from mirabel.common.allocator import keep_freed_memory, release_free_memory
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.extras import require_extra
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.policy.policies import get_policy
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
 from mirabel.scheduling.replay import ReplayCore
@@ -69,6 +72,9 @@ _RETRY_INTERVAL_S = 0.02
 # Young ones stay small and full ones never run, so nothing long-lived may be in a cycle.
 _GC_THRESHOLDS = (500, 2, 2**31 - 1)
 _NICENESS = -5
+# With a latency target, a wait for a CPU sheds load, so only other servers may cause one. The
+# longer slice lets a wake-up finish its batch.
+_TIME_SLICE_S, _SHARED_TIME_SLICE_S = 0.0001, 0.001
 # After each system call the loop may wait this long for a thread that runs Python code, such as a
 # model's export. At Python's default of 5 ms, it would fall behind 200 requests a second.
 _GIL_SWITCH_INTERVAL_S = 0.0002
@@ -125,8 +131,8 @@ def run_server(
     raise_open_file_limit()
     serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
     is_shared, is_metered = serving.target_latency_ms is not None, config.device.kind == "metered"
-    if is_metered and not is_shared:  # other servers would only use up their share of the CPU
-        shorten_time_slice()
+    if is_metered or is_shared:
+        shorten_time_slice(_SHARED_TIME_SLICE_S if is_shared else _TIME_SLICE_S)
     # The native device of a bus can fill a core, and at real-time priority would starve the agent.
     raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY if is_shared or is_metered else None)
     server = _Server(config, serving, model, shared_state, hooks, listener)
@@ -165,11 +171,14 @@ class _Server:
         # Announcements, background threads and signals all wake the loop through this eventfd.
         self._wake_descriptor = shared_state.announcement_descriptor
 
+        has_own_cores = not (serving.target_latency_ms or serving.serving_share)
+        may_use_workers = has_own_cores and config.device.kind == "native" and count_workers() > 1
+        may_use_workers &= model.spec.factory != ModelSpec(model.spec.tasks).factory
+        decoders = Decoders(may_use_workers * accepts_encoded_images(model.spec) * count_workers())
+
         clock = ArrivalClock(hooks.get_wall_clock_offset_s)
         self._loop = loop = EventLoop(clock.synchronize)
         self._worker = BackgroundWorker(self._wake_descriptor)
-        has_own_cores = not (serving.target_latency_ms or serving.serving_share)
-        may_use_workers = has_own_cores and config.device.kind == "native"
         row_s_max = may_use_workers * _WORKER_ROW_FRACTION_MAX * self._deadline_s
         self._loader = ModelLoader(model, shared_state, row_s_max)
         self._loader.on_load_started = self._monitor_load
@@ -180,6 +189,7 @@ class _Server:
             shared_state,
         )
         self._engine = InferenceEngine(self._device, shared_state, self._deadline_s)
+        self._engine.decoders = decoders
         self._frontend = HttpFrontend(
             config,
             model,
@@ -366,6 +376,8 @@ class _Server:
             return
         self._swap_by_s, self._next_loaded, self._engine.is_swap_blocked = math.inf, None, False
         self._engine.swap_model()
+        if self._engine.loaded and self._engine.loaded.prepared.runtime == "onnxruntime":
+            self._worker.submit(release_free_memory)  # ResNet-18's load leaves 60 MB
 
     def _enforce_timeouts(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""

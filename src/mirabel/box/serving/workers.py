@@ -1,8 +1,9 @@
-"""One thread for each core. Each decodes and runs whole batches, mostly without the GIL.
+"""One thread for each core. Each has a batch decoded and then runs it, mostly without the GIL.
 
 Only the event loop uses the plan, the sockets and the counters. See journal/one-worker-per-core.md.
 """
 
+import logging
 import os
 import time
 from collections import deque
@@ -16,10 +17,13 @@ from mirabel.box.serving.batches import (
     create_probe,
     decode_images,
 )
+from mirabel.box.serving.decoders import Decoders
 from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.reservations import Reservation
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.plan import Batch
+
+logger = logging.getLogger(__name__)
 
 Answer = Callable[[list[Inference], Completion], None]
 
@@ -28,12 +32,18 @@ class WorkerPool:
     """Replaces the device's own loop while the model has several workers."""
 
     def __init__(
-        self, worker_count: int, device: Device, wake_descriptor: int, send_answers: Answer
+        self,
+        worker_count: int,
+        device: Device,
+        decoders: Decoders,
+        wake_descriptor: int,
+        end_batch: Answer,
     ) -> None:
+        self._decoders = decoders
         self._worker_count = worker_count
         self._device = device
         self._wake_descriptor = wake_descriptor
-        self._send_answers = send_answers
+        self._end_batch = end_batch
         self._executor = ThreadPoolExecutor(worker_count, "worker")
         self._ended: deque[tuple[Batch[Inference], list[Inference], Completion]] = deque()
         self._reservation: Reservation | None = None  # while it has every worker
@@ -53,7 +63,7 @@ class WorkerPool:
         while self._ended:
             batch, requests, completion = self._ended.popleft()
             self._running_count -= 1
-            self._send_answers(requests, completion)
+            self._end_batch(requests, completion)
             self._device.record_native_time(completion.duration_s / self._worker_count)
             core.finish_batch(completion.duration_s, time.monotonic(), completion.decode_s, batch)
 
@@ -74,10 +84,12 @@ class WorkerPool:
         started_at_s, result, decode_s = time.monotonic(), None, 0.0
         try:
             if any(request.images for request in requests):
-                decode_images(loaded.model, requests)
+                decode_images(loaded.model, requests, self._decoders)
                 decode_s = time.monotonic() - started_at_s
             result = compute_batch(loaded, requests or [create_probe(loaded.model, 1)])
-        finally:  # without a result, each request gets status 500
+        except Exception:  # each request gets status 500
+            logger.exception("inference_failed", extra={"version": loaded.version})
+        finally:
             now_s = time.monotonic()
             completion = Completion(result, now_s - started_at_s, now_s, decode_s)
             self._ended.append((batch, requests, completion))
