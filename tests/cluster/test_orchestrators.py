@@ -4,6 +4,7 @@ import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus.bootstrap import bootstrap_once, may_bootstrap
@@ -59,7 +60,11 @@ def test_one_command_line_serves_every_start(tmp_path, replica_count, options):
 def test_repeated_bootstrap_option_needs_a_record_of_the_first_start(tmp_path):
     with create_deployment(tmp_path) as fleet:
         config, unwritable_directory = fleet.replicas["coordinator-0"], tmp_path / "absent"
-        bootstrap_once(config, unwritable_directory)
+        for _ in range(2):  # an orchestrator restarts it
+            with pytest.raises(OperationError, match="remove --bootstrap"):
+                bootstrap_once(config, unwritable_directory)
+            assert not may_bootstrap(config)
+        bootstrap_once(replace(config, progress_dir=tmp_path / "record"), unwritable_directory)
         assert may_bootstrap(config)
         with pytest.raises(OperationError, match="remove --bootstrap"):
             bootstrap_once(config, unwritable_directory)

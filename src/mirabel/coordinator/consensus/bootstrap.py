@@ -47,11 +47,15 @@ def bootstrap_once(config: CoordinatorConfig, config_directory: Path) -> None:
     try:
         write_atomically(record_file, b"1\n")
     except OSError as error:
-        if not (is_first_start or config.progress_dir):  # the second record also shows that start
-            raise OperationError(
-                f"cannot record the first start in {record_file}: {error.strerror}; remove "
-                "--bootstrap, which would start a new fleet after the loss of every disk"
-            ) from None
+        if config.progress_dir:  # the second record also shows that start
+            return
+        if is_first_start:
+            (config.data_dir / BOOTSTRAP_FILE_NAME).unlink()
+        raise OperationError(
+            f"cannot record the first start in {record_file}: {error.strerror}; remove "
+            "--bootstrap, which would start a new fleet after the loss of every disk, and run "
+            "`mirabel bootstrap` once if the fleet is new"
+        ) from None
 
 
 def describe_missing_restore_table(config: CoordinatorConfig) -> str | None:
