@@ -28,6 +28,8 @@ An operator's commands are recorded in the fleet's directory, and a restore repe
 
 - A restored token would regain spent uses, or be revived after its revocation. Revoking all would strand the images that have not booted yet. So a token
   is valid only in the restore that created or renewed it.
+- That alone was not enough. A token revoked after the backup was listed as suspended, and `--renew` revived it; one created after the backup was lost.
+  Both commands are now recorded. `--renew` with no limits also cut a token of 299 uses and 30 days to one use and a day, so it needs both.
 - Each reply has a signed certificate of the join. A fleet restored since then accepts it for an id of which it has no record, with the same generation, so the running box's credential works again.
 - Until that box returns, its id is free. No record of it exists anywhere else.
 
@@ -43,6 +45,8 @@ What the first version got wrong:
 
 - A single replica now waits on an empty disk, to answer `/livez`. Any read would have created its database, which the next start takes for a fleet, so the store needs the mark too.
 - `up` then waited for its whole timeout on an empty disk, where it had failed at once.
+- A first start was allowed with no record, so that a read-only configuration could start once. After the loss of all three disks, the same command line
+  started a second fleet at version 1, which accepted a revoked credential. That start is now refused.
 - The first start on the files of 0.4.0 left no record, and a disk with models but no metadata passed for empty.
 
 ## Measurements

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from mirabel.box.config import BoxConfig
 from mirabel.cluster import joining, rotation
-from mirabel.cluster.backups import write_backup
+from mirabel.cluster.backups import import_records, write_backup
+from mirabel.cluster.layout import FleetLayout
 from mirabel.common import files
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
@@ -33,6 +34,10 @@ class Fleet:
 
     async def create_token(self, *options):
         return (await self.run_command("join-token", "-o", self.token_file, *options))["id"]
+
+    async def renew_token(self, token_id, use_count=1):
+        limits = ("--uses", use_count, "--expires-in", "1d")
+        await self.run_command("join-token", "--renew", token_id, *limits)
 
     async def read_token(self, token_id):
         tokens = await self.run_command("join-token", "--list")
@@ -79,17 +84,19 @@ async def test_token_is_limited_revocable_and_stored_as_a_hash(fleet):
     assert (summary["state"], summary["box_ids"]) == ("exhausted", ["a", "b"])
     assert len(await fleet.run_command("boxes", "--tag", "depot=north")) == 2
 
-    await fleet.run_command("join-token", "--renew", token_id, "--expires-in", "1s")
+    await fleet.run_command("join-token", "--renew", token_id, "--uses", 1, "--expires-in", "1s")
     await asyncio.sleep(1)
     with pytest.raises(OperationError, match="is expired"):
         await fleet.join_box("c")
-    await fleet.run_command("join-token", "--renew", token_id, "--uses", 5)
+    with pytest.raises(InputError, match="needs --uses and --expires-in"):
+        await fleet.run_command("join-token", "--renew", token_id, "--expires-in", "30d")
+    await fleet.renew_token(token_id, 5)
     await fleet.join_box("c")
     assert (await fleet.run_command("join-token", "--revoke", token_id))["remaining_uses"] == 4
     with pytest.raises(OperationError, match="is revoked"):
         await fleet.join_box("d")
     with pytest.raises(OperationError, match="is revoked"):
-        await fleet.run_command("join-token", "--renew", token_id)
+        await fleet.renew_token(token_id)
     fleet.token_file.unlink()
     assert (await fleet.join_box("a")).changed_files == []
     paths = [path for path in fleet.directory.rglob("*") if path.is_file()]
@@ -169,7 +176,7 @@ async def test_join_that_lost_power_is_repeated_by_that_box_alone(fleet, monkeyp
         with pytest.raises(OSError, match="power loss"):
             await fleet.join_box("a")
     if write_count:
-        await fleet.run_command("join-token", "--renew", token_id)
+        await fleet.renew_token(token_id)
         with pytest.raises(OperationError, match="already enrolled"):
             await fleet.join_box("a", "other")
         await fleet.run_command("join-token", "--revoke", token_id)
@@ -204,9 +211,32 @@ async def test_joins_survive_a_restore_and_no_token_is_revived(fleet):
     for box_id in ("before", "after"):
         assert "credential" not in {x.name for x in (await fleet.join_box(box_id)).changed_files}
         assert await fleet.read_version(box_id) == version
-    await fleet.run_command("join-token", "--renew", token_id)
+    await fleet.renew_token(token_id)
     await fleet.join_box("new")
     assert len(await fleet.run_command("boxes", "--tag", "depot=north")) == 4
+
+
+async def test_restore_keeps_the_later_commands_on_tokens(fleet):
+    revoked_id = await fleet.create_token()
+    backup_file = fleet.directory / "backup.zip"
+    await asyncio.to_thread(write_backup, fleet.replica.operator, backup_file)
+    await fleet.run_command("join-token", "--revoke", revoked_id)
+    later_id = await fleet.create_token("--tag", "depot=north")
+    # Another copy of the fleet's directory ran those commands.
+    layout, other = fleet.replica.layout, FleetLayout(fleet.directory / "other")
+    shutil.copytree(layout.operator_config_file.parent, other.operator_config_file.parent)
+    for path in layout.operator_config_file.parent.glob("*join-tokens"):
+        shutil.rmtree(path)
+    import_records(layout, other)
+    await restore_replica(fleet.replica, backup_file)
+
+    with pytest.raises(OperationError, match="is revoked"):
+        await fleet.renew_token(revoked_id)
+    with pytest.raises(OperationError, match="is suspended"):
+        await fleet.join_box("new")
+    await fleet.renew_token(later_id)
+    await fleet.join_box("new")
+    assert len(await fleet.run_command("boxes", "--tag", "depot=north")) == 1
 
 
 async def test_repeated_join_follows_both_rotations(fleet):

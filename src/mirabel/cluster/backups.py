@@ -32,6 +32,7 @@ from mirabel.coordinator.fleet.access import (
     compute_next_generation,
     get_generation_key,
 )
+from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX
 from mirabel.coordinator.fleet.registry import BoxEntry, BoxSnapshot
 from mirabel.coordinator.protocol.commits import format_time
 from mirabel.coordinator.protocol.publishing import merge_tasks
@@ -183,6 +184,7 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
         intents = set(IntentLog(layout.operator_config_file).read_intents().values())
         index = _merge_identities(layout, first_config, records, intents, index)
         index = _apply_box_intents(intents, index, first_version)
+        index = _merge_join_tokens(records, index)
         index = _merge_small_steps(first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
             backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
@@ -226,6 +228,15 @@ def _merge_known_tasks(records: ChangeRecords, index: BackupIndex) -> BackupInde
     except CommandRefusedError:
         return index  # the record is older than a restore from another directory
     return replace(index, catalog=replace(index.catalog, known_tasks=known_tasks))
+
+
+def _merge_join_tokens(records: ChangeRecords, index: BackupIndex) -> BackupIndex:
+    """Disk images may have a token that was created after the backup, or revoked since."""
+    tokens = {TOKENS_PREFIX + key: item for key, item in records.read_tokens().items()}
+    tokens |= index.join_tokens
+    for key in tokens.keys() & {TOKENS_PREFIX + key for key in records.read_revoked_token_ids()}:
+        tokens[key] = replace(tokens[key], is_revoked=True)
+    return replace(index, join_tokens=tokens)
 
 
 def _merge_small_steps(

@@ -11,6 +11,7 @@ import msgspec
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest, create_directory, write_atomically
+from mirabel.coordinator.fleet.join_tokens import StoredToken
 from mirabel.coordinator.fleet.registry import BoxSnapshot
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.security.credentials import Role
@@ -37,6 +38,10 @@ class ChangeRecords:
             _advance_generation(self._generation_directory / box_id, generation)
         for role in ("viewer", "operator"):
             self.write_generation(role, other.read_generation(role))
+        for token_id, token in other.read_tokens().items():
+            self.write_token(token_id, token)
+        for token_id in other.read_revoked_token_ids():
+            self.write_token_revocation(token_id)
         if tasks := other.read_tasks():
             self.write_tasks(tasks)
         if other.read_small_steps() is False:
@@ -76,6 +81,18 @@ class ChangeRecords:
 
     def read_generation(self, role: Role) -> int:
         return read_record(self._directory / f"{role}-generation", int) or 0
+
+    def write_token(self, token_id: str, token: StoredToken) -> None:
+        _write_json(self._directory / "join-tokens" / token_id, token)
+
+    def read_tokens(self) -> dict[str, StoredToken]:
+        return _read_directory(self._directory / "join-tokens", StoredToken)
+
+    def write_token_revocation(self, token_id: str) -> None:
+        _write_json(self._directory / "revoked-join-tokens" / token_id, True)
+
+    def read_revoked_token_ids(self) -> set[str]:
+        return set(_read_directory(self._directory / "revoked-join-tokens", bool))
 
     def write_small_steps(self, is_shared: bool) -> None:
         _write_json(self._directory / "shares-small-steps", is_shared)

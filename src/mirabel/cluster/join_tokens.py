@@ -1,16 +1,19 @@
 """The operator's side of `mirabel.wire.joins`."""
 
 import re
+import time
 from collections.abc import Sequence
 from urllib.parse import urlencode
 
 import msgspec
 
 from mirabel.box.config import BoxConfig
+from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.enrollment import BOX_TEMPLATE_NAME
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import InputError
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.fleet.join_tokens import StoredToken
 from mirabel.security.credentials import read_key_file
 from mirabel.security.join_tokens import JoinToken, hash_key
 from mirabel.wire.joins import LIFETIME_MAX_S, TOKEN_COMMANDS_PATH, TOKENS_PATH, TokenSummary
@@ -41,7 +44,17 @@ def create_token(
     token = JoinToken(read_key_file(ca_file) if ca_file else None, read_key_file(template_file))
     query = {"hash": hash_key(token.secret), "uses": use_count, "lifetime_s": lifetime_s}
     query |= {"tag": tags, "accept_small_steps": str(accepts_small_steps).lower()}
-    return token, _send_command(client, token.id, f"create?{urlencode(query, doseq=True)}")
+    summary = _send_command(client, token.id, f"create?{urlencode(query, doseq=True)}")
+    record = StoredToken(
+        secret_hash=hash_key(token.secret),
+        remaining_uses=use_count,
+        expires_at_s=time.time() + lifetime_s,
+        tags=summary.tags,
+        accepts_small_steps=accepts_small_steps,
+        restored_version=0,  # so that any restore suspends it
+    )
+    ChangeRecords(client.config_file).write_token(token.id, record)
+    return token, summary
 
 
 def renew_token(
@@ -51,6 +64,9 @@ def renew_token(
 
 
 def revoke_token(client: OperatorClient, token_id: str) -> TokenSummary:
+    """It is recorded first, so a restore applies it even if the command does not finish."""
+    _check_token_id(token_id)
+    ChangeRecords(client.config_file).write_token_revocation(token_id)
     return _send_command(client, token_id, "revoke")
 
 
@@ -59,8 +75,12 @@ def list_tokens(client: OperatorClient) -> list[TokenSummary]:
     return msgspec.json.decode(reply, type=list[TokenSummary])
 
 
-def _send_command(client: OperatorClient, token_id: str, command: str) -> TokenSummary:
+def _check_token_id(token_id: str) -> None:
     if not re.fullmatch(r"[0-9a-f]{12}", token_id):  # it may be a whole token, so it is not quoted
         raise InputError("expected a token's id, 12 hexadecimal digits; --list shows them")
+
+
+def _send_command(client: OperatorClient, token_id: str, command: str) -> TokenSummary:
+    _check_token_id(token_id)
     reply = client.send_with_failover("POST", f"{TOKEN_COMMANDS_PATH}/{token_id}/{command}")
     return msgspec.json.decode(reply, type=TokenSummary)

@@ -166,7 +166,8 @@ def _send_with_retries(
         except ssl.SSLCertVerificationError as error:
             raise OperationError(
                 f"cannot authenticate {url}, so nothing was sent: {error.verify_message}; use the "
-                "fleet's public name, and a token from after any `rotate authority`"
+                "fleet's public name. After `rotate authority`, a first join needs a new token, "
+                "and a box that has joined needs the operator's ca.pem"
             ) from None
         except (OSError, http.client.HTTPException, _FleetUnavailableError) as error:
             if (remaining_s := deadline_s - time.monotonic()) <= 0:

@@ -26,7 +26,7 @@ LIFETIME_MAX_S = 366 * 86_400
 
 UseCount = Annotated[int, msgspec.Meta(ge=1, le=USE_COUNT_MAX)]
 Lifetime = Annotated[int, msgspec.Meta(ge=1, le=LIFETIME_MAX_S)]
-# A restore suspends a token, because the backup lacks its later uses and its revocation.
+# A restore suspends a token, because the backup lacks its later uses.
 TokenState = Literal["valid", "revoked", "suspended", "expired", "exhausted"]
 
 

@@ -121,6 +121,8 @@ def manage_join_tokens(
     has_limits = use_count is not None or lifetime is not None
     if sum(actions) > 1 or (has_limits and (lists_tokens or revoked_id is not None)):
         raise InputError("--list and --revoke stand alone; --renew takes --uses and --expires-in")
+    if renewed_id is not None and (use_count is None or lifetime is None):
+        raise InputError("--renew needs --uses and --expires-in, since it replaces both")
     limits = (use_count or 1, join_tokens.parse_lifetime_s("24h" if lifetime is None else lifetime))
     client = options.create_operator_client(data_dir, config)
     if lists_tokens:

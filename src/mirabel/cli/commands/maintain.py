@@ -112,7 +112,7 @@ def restore_fleet(
     print(f"The coordinators will start frozen, with the backup's weights as version {version}.")
     print("Local cluster: run `mirabel up`. Separate machines: copy each coordinator's directory")
     print("again, empty its data_dir and start it. Then run `mirabel bootstrap` and `resume`.")
-    print("Join tokens are suspended until `mirabel join-token --renew ID`.")
+    print("Join tokens are suspended until `join-token --renew ID --uses N --expires-in TIME`.")
 
 
 @application.command("rotate", rich_help_panel=_PANEL)
