@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or waiting. `mirabel status` gives the reason."
 
+      - alert: MirabelGatewaySilent
+        expr: min(mirabel_gateways{state="silent"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gateways do not report. `mirabel status` names them."
+
       - alert: MirabelRoundStalled
         expr: max(mirabel_round_remaining_seconds and mirabel_frozen == 0) < -30
         for: 1m
