@@ -127,7 +127,25 @@ These start from the alignment, with one learner, 256 frames and eight drifts. T
 | 24 steps of self-training on shifted frames | -8.7 | 1.4 better to 0.4 worse | Little gain |
 | The same on augmented frames | -8.3 | | No gain |
 
+## Gradient steps after the alignment
+
+Augmentation gives most of the gain, so we looked for more on twelve drifts that it leaves hard, four of them new. One learner took 48 steps of 32 from 1,024 frames, on the scales and the low-rank
+coefficients, after the product's alignment (bfloat16, 800 test frames, one run each). The two losses on moments were then rewritten for [alignment_options.py](alternatives/alignment_options.py).
+
+| Loss | Mean wrong | Against alignment alone |
+| --- | --- | --- |
+| None: frozen; aligned | 31.2; 29.1 | |
+| True labels, as a bound | 24.8 | 0.2 to 12.1 better |
+| Entropy with diversity; on the scales alone | 30.0; 29.5 | 3.8 better to 4.9 worse |
+| Each channel's moments, for the gate's class mix | 28.4 | 2.6 better to 0.5 worse |
+| That, and entropy | 28.9 | 3.7 better to 1.3 worse |
+| Covariances in ten layers; with the first kernel free | 29.0; 29.3 | 3.8 better to 5.6 worse |
+| Each frame's moments, for its own answers | 29.8 | |
+| The features' distance from their answers' means | 71.9 | It collapses |
+
+The best gains 0.7 point for about 30 s of a core, and assumes no crowd. Even true labels gain only 4.3 in those steps, so no loss without them will close much on a box. We [widened the augmentation](augmentation.md#geometry-and-obstructions) instead.
+
 ## What is left
 
 On 24 held-out drifts, alignment gains 3.6 points over the augmented model, and none loses over 0.2. Inversion gains nothing, and deep night stays 9 points behind labels.
-Infrared in one crowd loses 1.5 on that crowd's own frames. Entropy minimisation is the next candidate.
+Infrared in one crowd loses 1.5 on that crowd's own frames.

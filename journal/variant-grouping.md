@@ -75,3 +75,18 @@ A young variant is only a little better, so some of 300 boxes did. With 2.6, the
 
 Against release 0.4.0, on 14 of the perceptron's scenarios with 20 simulated boxes and seeds 701 and 702, bad answers fell by 0.26 point on average. That includes every other change to learning since then.
 Eight of the 28 pairs were worse, by at most 0.27 except for `storm` (0.96). These runs preceded the merge, the stricter trial, and the removal of the rule for a faulty founder, after which that `storm` was 0.65 better than 0.4.0, and seed 704 was 0.25 worse.
+
+## Can trials and sketches go?
+
+We expected signatures to have replaced both. [This script](alternatives/without_trials_or_sketches.py) removes one rule at a time. The figures are bad answers in per cent, on 20 simulated boxes, one run each.
+
+| Scenario and seed | All rules | No trials | No clusters of sketches |
+| --- | --- | --- | --- |
+| `two_tilts`, 31 | 21.63 | 21.72 | 21.63 |
+| `drifts_end`, 31 | 20.49 | 21.26 | 20.49 |
+| `moving_drift`, 31 | 9.82 | 9.81 | 9.82 |
+| `two_tilts` cut to 480 s, 32 and 33 | 24.69, 23.38 | | 24.69, 23.38 |
+| The same, with no signature at the close | 24.69, 23.38 | | 27.80, 25.29 |
+
+Trials still gain, and revocation needs them. Clusters change nothing where inputs show the drifts, but gain 2 to 3 points where they do not, as for boxes of 0.4.0.
+The trial of a single task changed none of the first three rows, but without it a clean camera stays on a variant after a reboot, in eleven tests. All three stay.

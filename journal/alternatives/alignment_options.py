@@ -118,6 +118,61 @@ def train_network(network, frames, loss_name):
         optimizer.step()
 
 
+class LowRankChange(nn.Module):
+    def __init__(self, kernel):
+        super().__init__()
+        filters = kernel.detach().flatten(1)
+        self.norms = filters.norm(dim=1, keepdim=True)
+        self.directions = 0.12 * torch.linalg.svd(filters / self.norms, False).Vh[:16]
+        self.coefficients = nn.Parameter(torch.zeros(len(kernel), 16))
+
+    def forward(self, kernel):
+        return kernel + (self.coefficients * self.norms @ self.directions).reshape(kernel.shape)
+
+
+def compute_moment_loss(values, target, has_covariance):
+    with torch.autocast("cpu", enabled=False):
+        (mean, covariance), scale = measure_moments(values), target[1].diag().sqrt()
+        offset, ridge = (mean - target[0]) / scale, 0.02 * torch.eye(len(mean))
+        own, expected = (item / scale / scale[:, None] + ridge for item in (covariance, target[1]))
+        if not has_covariance:
+            return (offset.abs() + (own.diag() / expected.diag()).log().abs() / 2).mean()
+        inverse = expected.inverse()  # the symmetric Kullback-Leibler divergence of two Gaussians
+        traces = (inverse * own).sum() + (own.inverse() * expected).sum()
+        return (traces + offset @ inverse @ offset) / len(mean)
+
+
+def descend_moments(network, frames, has_covariance):
+    """Align, and then match the moments by 48 steps on the scales and low-rank coefficients."""
+    align_network(network, frames)
+    network.requires_grad_(False)
+    norms, losses, coefficients = list_norms(network), [], []
+    kernels = [item for item in network.modules() if isinstance(item, nn.Conv2d)]
+    for module in kernels[1:10]:
+        change = LowRankChange(module.weight)
+        nn.utils.parametrize.register_parametrization(module, "weight", change)
+        coefficients.append(change.coefficients)
+    handles = [
+        norm.register_forward_hook(
+            lambda _, __, output, target=TARGETS[index]: losses.append(
+                compute_moment_loss(output, target, has_covariance)
+            )
+        )
+        for index, norm in enumerate(norms[: 10 if has_covariance else LAYER_COUNT])
+    ]
+    scales = [x.requires_grad_() for norm in norms for x in norm.parameters()]
+    optimizer = torch.optim.Adam([{"params": scales}, {"params": coefficients, "lr": 0.012}], 3e-4)
+    for rows in np.random.default_rng(0).integers(len(frames), size=(48, 32)):
+        with torch.enable_grad():
+            losses.clear()
+            compute_logits(network, frames[rows])
+            optimizer.zero_grad()
+            sum(losses).backward()
+        optimizer.step()
+    for handle in handles:
+        handle.remove()
+
+
 def record_target(index, values):
     with torch.autocast("cpu", enabled=False):
         TARGETS[index] = measure_moments(values)
@@ -131,6 +186,8 @@ OPTIONS = {
     "entropy": partial(train_network, loss_name="entropy"),
     "self_training": partial(train_network, loss_name="self_training"),
     "consistency": partial(train_network, loss_name="consistency"),
+    "moment_steps": partial(descend_moments, has_covariance=False),
+    "covariance_steps": partial(descend_moments, has_covariance=True),
 }
 TARGETS = {}
 
