@@ -61,6 +61,16 @@ def test_one_refusing_member_of_three_neither_withdraws_nor_passes_a_model():
     assert assess_canary(counts, ["task"], 3).verdict == "undecided"
 
 
+@pytest.mark.parametrize(("wrong_count", "expected"), [(1, "passed"), (5, "undecided")])
+def test_few_wrong_answers_to_a_rare_task_stop_a_stage(wrong_count, expected):
+    counts = create_counts(6, 2)
+    counts[0, :-1, CANARY] = counts[1:, :-1, STABLE_MODEL] = (1000, 0, 1000)
+    counts[0, -1, CANARY], counts[1:, -1, STABLE_MODEL] = (5, wrong_count, 5), (5, 0.5, 5)
+    status = assess_canary(counts, ["crowding", "hazards"], 1)
+    assert status.verdict == expected
+    assert ("hazards error" in status.reason) == (expected == "undecided")
+
+
 def run_stage(fleet, report_count, member_changes, frozen=False, stages=(1, 100)):
     """`member_changes` gives the changes to a report of box-0, which serves the canary."""
     model = ModelPointer(

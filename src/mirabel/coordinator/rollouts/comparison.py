@@ -145,6 +145,12 @@ def _compare_rates(
         elif sampling_error <= PASS_ERROR_MAX and increase + sampling_error < metric.margin:
             verdict = "passed"
     canary, other = members[:, 1].sum(axis=0), others[is_compared, 1].sum(axis=0)
+    if canary[COUNT] and rows[:, 0].sum() < metric.count_min:
+        # Too few for a verdict, but a rare task's few wrong answers must still stop a stage.
+        stable = counts[:, :CANARY].sum(axis=(0, 1), dtype=float)
+        rate = (stable[BAD] + 1) / (stable[COUNT] + 2)
+        sampling_error = math.sqrt(rate * (1 - rate) / canary[COUNT])
+        is_suspect = canary[BAD] / canary[COUNT] - rate > max(metric.margin, 2 * sampling_error)
     comparison = Comparison(
         name=name,
         verdict=verdict,
