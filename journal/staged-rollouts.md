@@ -88,6 +88,11 @@ On four real boxes and three replicas with 10 s rounds, three runs each, the wit
 - **Four standard errors suffice.** A real box reached the verdict on 100 requests, in 1.6 s, which one
   stall would also do. The verdict must now last for half a round. The simulation has no stalls, so it
   shows only the cost: +15 points in 300 boxes is withdrawn within two rounds in 141 runs, not 219.
+- **A rare task needs 30 labels to stop a stage.** On six real boxes, a model with 98% errors on such a task
+  completed after 10 s, with five of five labels wrong. Fewer labels now stop it if they are two standard
+  errors above the stable model's rate. The simulation has one task, so its figures do not change.
+- **The command count guards the dashboard's button.** It was read after the confirmation. If the stage advanced
+  while the question was open, an operator who confirmed 50% promoted the model. The request now names its stage.
 
 Not built: returning a lone member to the stable model, to see whether it recovers. It would separate
 a new fault of that box from a bad model, but needs a second set of labels within the two rounds.

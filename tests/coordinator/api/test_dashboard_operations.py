@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
+from mirabel.cluster.publishing import change_rollout
 from mirabel.coordinator import node
 from mirabel.coordinator.monitoring.routes import CACHE_DURATION_S
 from mirabel.coordinator.protocol import failures
@@ -224,21 +225,32 @@ async def test_operator_follows_advances_and_aborts_a_rollout(replica):
             def wait_for_text(expected):
                 wait.until(lambda _: expected in browser.find_element("id", "rollout-card").text)
 
+            def open_dialog(button_id):
+                browser.find_element("id", button_id).click()
+                return wait.until(alert_is_present())
+
             browser.get(replica.urls[0])
             credential = replica.issue_credential("operator", "operator")
             browser.find_element("id", "credential").send_keys(credential, "\n")
             wait_for_text("Waiting: no labels have arrived")
             wait_for_text("refusals 0% of")
-            for button_id, expected in (("advance", "stage 2 of 3"), ("abort", "was aborted")):
-                browser.find_element("id", button_id).click()
-                wait.until(alert_is_present()).accept()
-                wait_for_text(expected)
+            open_dialog("advance").accept()
+            wait_for_text("stage 2 of 4")
             assert list_console_errors(browser) == []
+
+            dialog = open_dialog("advance")
+            assert "50% of the boxes" in dialog.text
+            change_rollout(replica.operator, "advance")  # as the leader would
+            dialog.accept()
+            wait_for_text("is now at stage 3 of 4")
+            open_dialog("abort").accept()
+            wait_for_text("was aborted at stage 3")
+            assert all("409" in error for error in list_console_errors(browser))
 
     boxes = EmulatedBoxes(replica)
     boxes.has_labels = False
     await boxes.wait_for_status(lambda status: status["box_counts_by_version"] == {"1": 20})
-    await start_rollout(replica)
+    await start_rollout(replica, "1%,25%,50%,100%")
     operation = asyncio.create_task(asyncio.to_thread(operate_rollout))
     await boxes.wait_for_status(lambda _: operation.done())
     await operation

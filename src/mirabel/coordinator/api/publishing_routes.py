@@ -97,7 +97,8 @@ class PublishingRoutes:
         await self._node.authorize_change(request)
         operations, precondition = self._replica.operations, parse_precondition(request)
         if request.match_info["action"] == "advance":
-            await operations.advance_rollout(self._node.monitor.list_boxes(), precondition)
+            boxes = self._node.monitor.list_boxes()
+            await operations.advance_rollout(boxes, precondition, request.query.get("from"))
         else:
             await operations.withdraw_canary(precondition)
         return create_json_reply(self._node.get_fleet_state())

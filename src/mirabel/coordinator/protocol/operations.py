@@ -260,14 +260,23 @@ class Operations:
 
         await self._commit_version(precondition, check_change, plan_version)
 
-    async def advance_rollout(self, boxes: FleetBoxes, precondition: Precondition) -> None:
-        """Start the next stage within the open round. A stage of 100% is a promotion."""
+    async def advance_rollout(
+        self, boxes: FleetBoxes, precondition: Precondition, expected_stage: str | None = None
+    ) -> None:
+        """Start the next stage within the open round. A stage of 100% is a promotion.
+
+        `expected_stage` is `VERSION.STAGE_INDEX` of the rollout that the operator saw.
+        """
         head, _ = await self.committer.store.read_existing_head()
         if not precondition.check_revision(head.command_count, head.last_command_id):
             return None
         precondition, rollout = precondition._replace(revision=head.command_count), head.rollout
         if rollout is None or not rollout.is_running:
             raise CommandRefusedError("no rollout is running; start one with `publish --stages`")
+        if expected_stage not in (None, f"{rollout.version}.{rollout.stage_index}"):
+            raise CommandRefusedError(
+                f"the rollout of version {rollout.version} is now at {rollout.format_stage()}"
+            )
         if rollout.is_at_last_stage:
             raise CommandRefusedError(
                 f"the rollout is at {rollout.format_stage()}; `promote` gives every box the model"

@@ -179,7 +179,7 @@ function createCommandTimeout(durationMaxMs) {
 
 // The revision keeps a request that timed out from taking effect after a later command,
 // and the lease makes it expire.
-async function runCommand(path, getQuestion, describeResult, { messageId = "command-message", durationMaxMs = COMMAND_TIMEOUT_MS } = {}) {
+async function runCommand(path, getQuestion, describeResult, { messageId = "command-message", durationMaxMs = COMMAND_TIMEOUT_MS, query = "" } = {}) {
   let result = null;
   let renewalTimer;
   try {
@@ -193,7 +193,7 @@ async function runCommand(path, getQuestion, describeResult, { messageId = "comm
     const timeout = createCommandTimeout(durationMaxMs);
     // The command's own reply reports a lease that has expired.
     renewalTimer = setInterval(() => fetchJson("v1/lease", "POST", lease).then(timeout.restart, () => {}), 1000);
-    result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST", lease, timeout.signal);
+    result = await fetchJson(`v1/admin/${path}?revision=${revision}${query}`, "POST", lease, timeout.signal);
     showMessage(messageId, describeResult(result), "good");
   } catch (error) {
     showMessage(messageId, `Not confirmed: ${error.message}`, "bad");

@@ -43,12 +43,13 @@ function drawRollout({ state, canary }) {
   getElement("abort").hidden = !hasCanary;
 }
 
-const advanceRollout = ({ stages, stage_index }) =>
+// The rollout may advance by itself while the question is open.
+const advanceRollout = ({ version, stages, stage_index }) =>
   runCommand(
     "rollout/advance",
     () => `Serve the model on ${stages[stage_index + 1]}% of the boxes, whatever the evidence?`,
     () => "The rollout has advanced.",
-    { messageId: "rollout-command-message", durationMaxMs: LONG_COMMAND_DURATION_MAX_MS },
+    { messageId: "rollout-command-message", durationMaxMs: LONG_COMMAND_DURATION_MAX_MS, query: `&from=${version}.${stage_index}` },
   );
 
 const abortRollout = () =>
