@@ -54,7 +54,22 @@ def test_a_sample_of_the_labels_matches_when_they_come_later_than_the_memory_las
         answers.add_requests([create_request(index, frame)], index / 250)
         kept_count += len(answers.find_by_token(b"%d" % (index - 2000)))
         assert answers.byte_count <= 1000 * 10_000
-    assert 300 < kept_count < 500
+    assert kept_count > 300
+
+
+@pytest.mark.parametrize(("prompt_interval", "late_fraction_min"), [(None, 0.33), (10, 0.07)])
+def test_large_frames_are_sampled_for_the_delay_of_their_labels(prompt_interval, late_fraction_min):
+    """The memory lasts 7 s. Labels come after 10 s, and with `prompt_interval` some after 4 s."""
+    model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(224, 224, 3)))
+    answers, frame, counts = create_recent_answers(model, None, 120), bytes(224 * 224 * 3), []
+    for index in range(250 * 60):
+        answers.add_requests([create_request(index, frame)], index / 250)
+        assert answers.byte_count <= 256 << 20
+        if index >= 2500:
+            counts.append(len(answers.find_by_token(b"%d" % (index - 2500))))
+        if prompt_interval and index >= 1000 and not index % prompt_interval:
+            assert answers.find_by_token(b"%d" % (index - 1000))
+    assert sum(counts[5000:]) > late_fraction_min * len(counts[5000:])
 
 
 def test_requests_with_one_id_are_found_newest_first():

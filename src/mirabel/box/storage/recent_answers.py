@@ -15,9 +15,10 @@ ANSWER_COUNT_MAX_PER_ID = 256
 
 _GENERATION_COUNT = 8
 _REQUEST_OVERHEAD_BYTES = 384
-# One frame in this many waits in a separate store, of this share of the bytes, and so for longer.
-_SAMPLE_INTERVAL = 24
-_SAMPLE_BYTES_FRACTION = 1 / 8
+# One in so many evicted frames waits longer. Up to the second count do, if labels need no longer.
+_SAMPLE_INTERVAL, _SAMPLE_COUNT_MAX = 24, 16
+# The sample's share of the bytes. It gets the second if no label comes before the eviction.
+_SAMPLE_BYTES_FRACTION, _LATE_SAMPLE_BYTES_FRACTION = 1 / 8, 3 / 4
 # By default the store holds the default `label_timeout_s` of a surge of 250 frames a second, within
 # these bounds. The sample and the generation that is evicted take a quarter of the rows.
 _DEFAULT_ROW_COUNT = 40_000
@@ -81,9 +82,9 @@ class RecentAnswers:
         """`retained_bytes` are kept until `timeout_s`, however promptly labels come."""
         self._retained_bytes = retained_bytes
         self._now_s = 0.0
-        self._delay_max_s: float | None = None  # of the labels; infinite once one has no request
-        self._sample_bytes_max = int(_SAMPLE_BYTES_FRACTION * bytes_max)
-        self._bytes_max = bytes_max - self._sample_bytes_max
+        self._delay_min_s, self._delay_max_s = math.inf, -math.inf  # of the labels that matched
+        self._has_missed_label = False
+        self._bytes_max = bytes_max
         self._timeout_s = timeout_s
         # Both have the newest first. The second holds what is left of evicted generations.
         self._generations, self._samples = deque[_Generation](), deque[_Generation]()
@@ -110,6 +111,7 @@ class RecentAnswers:
             self._limit_bytes()
 
     def evict_expired(self, now_s: float) -> None:
+        self._now_s = now_s
         expired_before_s = now_s - self._timeout_s * (1 + 1 / _GENERATION_COUNT)
         for generations in (self._generations, self._samples):
             while generations and generations[-1].started_at_s < expired_before_s:
@@ -134,36 +136,49 @@ class RecentAnswers:
         return self._record_delay(requests)
 
     def _record_delay(self, requests: list[AnsweredRequest]) -> list[AnsweredRequest]:
-        delay_s = self._now_s - requests[-1].answered_at_s if requests else math.inf
-        if self._delay_max_s is None or delay_s > self._delay_max_s:
-            self._delay_max_s = delay_s
+        if requests:
+            delay_s = self._now_s - requests[-1].answered_at_s
+            self._delay_min_s = min(self._delay_min_s, delay_s)
+            self._delay_max_s = max(self._delay_max_s, delay_s)
+        else:
+            self._has_missed_label = True
         return requests
-
-    def _is_oldest_unneeded(self) -> bool:
-        generations, delay_s = self._generations, self._delay_max_s
-        if delay_s is None or len(generations) < 2:
-            return False
-        is_past = self._now_s - generations[-2].started_at_s > _DELAY_FACTOR * delay_s
-        return is_past and _count_bytes(generations) > self._retained_bytes
 
     def _limit_bytes(self) -> None:
         """Evict what exceeds the limits, and find how far the newest generation may grow."""
-        while self._is_oldest_unneeded():
-            self._generations.pop()
-        while _count_bytes(self._generations) > self._bytes_max:
-            evicted = self._generations.pop()
-            sample = _Generation(evicted.started_at_s)
-            sample.add_requests(list(filter(_is_sampled, evicted.by_token.values())))
-            if sample.byte_count:
-                self._samples.appendleft(sample)
-            while _count_bytes(self._samples) > self._sample_bytes_max:
-                self._samples.pop()
-        free_bytes = self._bytes_max - (byte_count := _count_bytes(self._generations))
-        generation_bytes = min(self._bytes_max, max(self._retained_bytes, byte_count))
-        generation_bytes /= _GENERATION_COUNT
+        generations, needed_s = self._generations, _DELAY_FACTOR * self._delay_max_s
+        while (
+            not self._has_missed_label
+            and len(generations) > 1
+            and 0 <= needed_s < self._now_s - generations[-2].started_at_s
+            and _count_bytes(generations) > self._retained_bytes
+        ):
+            generations.pop()
+        while (free_bytes := self._bytes_max - self.byte_count) < 0:
+            self._evict_oldest(needed_s)
+        generation_bytes = min(self._bytes_max, max(self._retained_bytes, self.byte_count))
+        generation_bytes *= (1 - _SAMPLE_BYTES_FRACTION) / _GENERATION_COUNT
         self._open_bytes = min(self._newest.byte_count + free_bytes, generation_bytes)
-        if self._newest.byte_count >= generation_bytes:
+        if self._newest.byte_count >= generation_bytes or not generations:
             self._newest, self._open_until_s = _Generation(-math.inf), -math.inf
+
+    def _evict_oldest(self, needed_s: float) -> None:
+        """Drop the oldest sample, or reduce a generation to one that can last for `needed_s`."""
+        generations, samples = self._generations, self._samples
+        age_s = max(self._now_s - generations[-1].started_at_s, 1e-3) if generations else 1.0
+        bytes_per_s = _count_bytes(generations) / age_s
+        is_late = self._bytes_max < bytes_per_s * self._delay_min_s < math.inf
+        fraction = _LATE_SAMPLE_BYTES_FRACTION if is_late else _SAMPLE_BYTES_FRACTION
+        if _count_bytes(samples) > (sample_bytes := fraction * self._bytes_max) or not generations:
+            samples.pop()
+            return
+        needed_bytes = bytes_per_s * needed_s - (self._bytes_max - sample_bytes)
+        count = int(_SAMPLE_INTERVAL * sample_bytes / needed_bytes) if needed_bytes > 0 else 1
+        count, evicted = min(max(count, 1), _SAMPLE_COUNT_MAX), generations.pop()
+        sample = _Generation(evicted.started_at_s)
+        sample.add_requests([x for x in evicted.by_token.values() if _get_sample_rank(x) < count])
+        if sample.byte_count:
+            samples.appendleft(sample)
 
 
 def create_recent_answers(model: Model, bytes_max: int | None, timeout_s: float) -> RecentAnswers:
@@ -178,6 +193,6 @@ def _count_bytes(generations: deque[_Generation]) -> int:
     return sum([generation.byte_count for generation in generations])
 
 
-def _is_sampled(request: AnsweredRequest) -> bool:
+def _get_sample_rank(request: AnsweredRequest) -> int:
     key = request.id.encode() if request.has_unique_id else request.token
-    return not zlib.crc32(key) % _SAMPLE_INTERVAL
+    return zlib.crc32(key) % _SAMPLE_INTERVAL
