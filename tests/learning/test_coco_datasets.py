@@ -15,7 +15,7 @@ from mirabel.learning.datasets.datasets import (
     write_dataset,
 )
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
-from tests.support.detection import create_label
+from tests.support.detection import OBJECTS, create_label
 
 SIZE = (80, 40)
 OPTIONS = DatasetOptions(image_shape=(8, 8, 3), task_kinds={"Hazards": "detection"})
@@ -130,6 +130,13 @@ def test_bad_image_entry_is_refused_by_name(tmp_path, document, change, message)
 def test_coco_file_needs_the_name_of_its_task(tmp_path, document):
     with pytest.raises(InputError, match="--task NAME=detection"):
         read_dataset(write_export(tmp_path / "coco.json", document))
+
+
+def test_class_directories_with_a_stray_json_file_are_not_read_as_boxes(tmp_path, document):
+    for name in ("dim", "lit"):
+        write_export(tmp_path / "notes.json", document, tmp_path / name)
+    options = DatasetOptions(task_kinds={"light": "classification"}, known_tasks=(OBJECTS,))
+    assert read_dataset(tmp_path, options)[0].task_names == ("light",)
 
 
 def test_table_is_joined_with_the_coco_file_of_a_task_and_survives_an_archive(tmp_path, document):

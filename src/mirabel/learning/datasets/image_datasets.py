@@ -56,9 +56,13 @@ def read_image_dataset(
     detections = {task.name: False for task in known_tasks if task.kind == "detection"}
     detections = {name: False for name in detections if name.lower() not in selected}
     detections |= {name: True for name, kind in selected.items() if kind == "detection"}
-    if coco_file := _find_coco_file(table_file or path, detections, directory_task_name):
-        name = _choose_detection_task(selected, detections, directory_task_name)
-        task, by_file = read_coco_file(coco_file, name)
+    # The tasks that a file of one task could hold.
+    names = list(selected or ([directory_task_name] if directory_task_name else detections))
+    is_detection = len(names) == 1 and names[0] in detections
+    if coco_file := _find_coco_file(table_file or path, is_detection, bool(selected)):
+        if not is_detection:
+            raise InputError("a COCO file holds one task; name it with --task NAME=detection")
+        task, by_file = read_coco_file(coco_file, names[0])
         inputs = _decode_files(list(by_file), input_shape, fourth_channel)
         data = LabelledData(inputs, (np.array(list(by_file.values()), object),))
         return ModelSpec((task,), input_shape=input_shape), data
@@ -92,29 +96,14 @@ def read_image_dataset(
     return ModelSpec(tasks, input_shape=input_shape), LabelledData(inputs, labels)
 
 
-def _find_coco_file(
-    path: Path, detections: Mapping[str, bool], task_name: str | None
-) -> Path | None:
+def _find_coco_file(path: Path, is_detection: bool, is_required: bool) -> Path | None:
     """A directory stands for its only JSON file, if it is read for a detection task."""
-    if not path.is_dir():
+    if not (path.is_dir() and is_detection):
         return path if path.suffix.lower() == COCO_SUFFIX else None
     files = [file for file in path.glob(f"*{COCO_SUFFIX}") if not is_hidden(file.name)]
-    is_required = any(detections.values())
     if is_required and len(files) != 1:
         raise InputError(f"the directory has {len(files)} JSON files; pass that of the annotations")
-    is_expected = is_required or task_name in detections or (detections and task_name is None)
-    return files[0] if is_expected and len(files) == 1 else None
-
-
-def _choose_detection_task(
-    selected: Mapping[str, TaskKind], detections: Mapping[str, bool], task_name: str | None
-) -> str:
-    names = list(selected) or (
-        [name for name in detections if name == task_name] or list(detections)
-    )
-    if len(names) != 1 or names[0] not in detections:
-        raise InputError("a COCO file holds one task; name it with --task NAME=detection")
-    return names[0]
+    return files[0] if len(files) == 1 else None
 
 
 def _join_coco_file(
