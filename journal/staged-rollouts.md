@@ -91,6 +91,9 @@ On four real boxes and three replicas with 10 s rounds, three runs each, the wit
 - **A rare task needs 30 labels to stop a stage.** On six real boxes, a model with 98% errors on such a task
   completed after 10 s, with five of five labels wrong. Fewer labels now stop it if they are two standard
   errors above the stable model's rate. The simulation has one task, so its figures do not change.
+- **The worst member is kept until the others have 30 labels.** With few labels, that is just when the first verdict
+  comes: one faulty box of three withdrew an equal model in two of three real runs. It is now left out if the
+  others have a third of the labels: none of three. The figures above for the product's rule and its two ablations did not change.
 - **The command count guards the dashboard's button.** It was read after the confirmation. If the stage advanced
   while the question was open, an operator who confirmed 50% promoted the model. The request now names its stage.
 

@@ -71,6 +71,15 @@ def test_few_wrong_answers_to_a_rare_task_stop_a_stage(wrong_count, expected):
     assert ("hazards error" in status.reason) == (expected == "undecided")
 
 
+@pytest.mark.parametrize(("faulty_count", "expected"), [(1, "undecided"), (3, "worse")])
+def test_one_faulty_member_of_three_withdraws_nothing_with_few_labels(faulty_count, expected):
+    counts = create_counts(10, 1)
+    counts[:3, :-1, CANARY] = counts[3:, :-1, STABLE_MODEL] = (1000, 0, 1000)
+    counts[:3, -1, CANARY] = counts[3:, -1, STABLE_MODEL] = (14, 0, 14)
+    counts[:faulty_count, -1, CANARY, BAD] = 13
+    assert assess_canary(counts, ["task"], 3).verdict == expected
+
+
 def run_stage(fleet, report_count, member_changes, frozen=False, stages=(1, 100)):
     """`member_changes` gives the changes to a report of box-0, which serves the canary."""
     model = ModelPointer(

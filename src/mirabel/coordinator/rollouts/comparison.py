@@ -263,9 +263,10 @@ def _measure_excesses(
 def _omit_worst_box(
     metric: Metric, counts: Vector, excesses: Vector, variances: Vector
 ) -> NDArray[np.bool_]:
-    """One box may be faulty. It is kept only if the others have too few observations."""
+    """One box may be faulty. It is kept only if the others have few observations beside it."""
     mask: NDArray[np.bool_] = np.arange(len(counts)) != np.argmax(excesses / variances)
-    return mask if counts[mask].sum() >= metric.count_min else np.ones(len(counts), bool)
+    count_min = min(metric.count_min, counts.sum() / 3)
+    return mask if counts[mask].sum() >= count_min else np.ones(len(counts), bool)
 
 
 def _compute_rate(counts: Vector) -> float:
