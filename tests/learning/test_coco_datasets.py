@@ -61,7 +61,17 @@ def test_cvat_export_has_its_images_beside_the_annotations(tmp_path, document):
     check_dataset(write_export(path, document, tmp_path / "images/default"))
 
 
-@pytest.mark.parametrize("prefix", ["images\\", "../../label-studio/media/images/"])
+def test_cvat_subsets_may_share_file_names(tmp_path, document):
+    write_export(tmp_path / "annotations/instances_Test.json", document, tmp_path / "images/Test")
+    path = tmp_path / "annotations/instances_Train.json"
+    write_export(path, document, tmp_path / "images/Train")
+    Image.new("RGB", SIZE, "white").save(tmp_path / "images/Train/a.jpg")
+    assert check_dataset(path)[1].inputs[0].min() > 200
+
+
+@pytest.mark.parametrize(
+    "prefix", ["images\\", "images/1/", "../../label-studio/data/media/upload/4/"]
+)
 def test_label_studio_export_may_have_foreign_paths_and_no_size(tmp_path, document, prefix):
     for image in document["images"]:
         image |= {"file_name": prefix + image["file_name"], "width": None, "height": None}

@@ -85,20 +85,30 @@ def read_coco_file(path: Path, task_name: str) -> tuple[TaskSpec, dict[Path, int
     except msgspec.ValidationError as error:
         raise InputError(f"categories: {error}") from None
     classes = {key: class_names.index(name) for key, name in names.items()}
-    # CVAT and COCO itself keep the images beside a directory of annotations.
-    directory = path.resolve().parent
-    file_names = [image.file_name for image in document.images]
-    if directory.name.lower() == "annotations" and not (directory / file_names[0]).is_file():
-        directory = directory.parent
-    table = LabelTable(list(range(len(images))), file_names, {})
+    files = _locate_files(path.resolve(), [image.file_name for image in document.images])
     labels: dict[Path, int] = {}
-    for image, file in zip(
-        images.values(), locate_images(directory, table, "images[{}]"), strict=True
-    ):
+    for image, file in zip(images.values(), files, strict=True):
         if file in labels:
             raise InputError(f"images lists {image.file_name[:200]!r} twice")
         labels[file] = _encode_label(image, file, annotations[image.id], classes)
     return task, labels
+
+
+def _locate_files(path: Path, file_names: list[str]) -> list[Path]:
+    directory, table = path.parent, LabelTable(list(range(len(file_names))), file_names, {})
+    first = Path(file_names[0].replace("\\", "/"))
+    # CVAT and COCO itself keep the images beside a directory of annotations. CVAT's subsets may
+    # share file names, and each has a directory.
+    if directory.name.lower() == "annotations" and not (directory / first).is_file():
+        subset = directory.parent / "images" / path.stem.partition("_")[2]
+        directory = subset if (subset / first).is_file() else directory.parent
+    try:
+        return locate_images(directory, table, "images[{}]")
+    except InputError:
+        # Label Studio lists the paths on its server, but exports the files to one directory.
+        if not (directory / "images" / first.name).is_file():
+            raise
+        return locate_images(directory / "images", table, "images[{}]")
 
 
 def _decode_document(path: Path) -> _Document:
