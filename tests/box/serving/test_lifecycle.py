@@ -75,8 +75,12 @@ def test_box_refuses_until_it_has_a_model_and_never_goes_back(tmp_path):
         reply = server.send_request(encode_inference(IMAGE))
         assert reply.status == 503
         assert reply.document["error"].startswith("refused: no_model")
+        metadata_request = encode_request("/v2/models/published")  # the model may add this task
+        assert server.send_request(metadata_request).document == reply.document
+        assert server.send_request(encode_request("/v2/models/published/ready")).status == 404
         server.serve_model(5)
         assert server.send_request(READY).status == 200
+        assert server.send_request(metadata_request).status == 404
 
         (tmp_path / "corrupt").write_bytes(b"not a model")
         server.announce_model(3)

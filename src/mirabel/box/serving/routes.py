@@ -130,6 +130,8 @@ class Router:
         spec, loaded = self._inference.get_model().spec, self._engine.loaded
         if (name, version, action) == ("stats", None, None) and name not in spec.task_names:
             return self._describe_statistics()
+        if not loaded and action != "/ready" and name not in (*spec.task_names, ALL_TASKS):
+            return REFUSAL_REPLIES["no_model"]  # the awaited version may add the task
         outputs = [output.describe_tensor(-1) for output in list_outputs(spec, name)]
         class_names = {
             task.name: task.class_names
