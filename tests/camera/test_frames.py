@@ -1,5 +1,8 @@
 """The pixels and the capture times of a source's frames."""
 
+import io
+
+import av
 import numpy as np
 import pytest
 from PIL import Image, ImageOps
@@ -7,7 +10,7 @@ from PIL import Image, ImageOps
 from mirabel.camera.pixels import FrameConverter
 from mirabel.camera.source import VideoSource
 from mirabel.camera.timing import STALE_AGE_S, CaptureClock, RateLimiter
-from tests.support.videos import create_picture, write_video
+from tests.support.videos import create_picture, run_mjpeg_camera, write_video
 
 INPUT_SHAPE = (16, 24, 3)
 
@@ -56,6 +59,39 @@ def test_colour_range_and_matrix_are_applied(
     conversion = {"dst_color_range": colour_range, "dst_colorspace": matrix}
     path = write_video(tmp_path / "clip.h264", 2, configure=configure, **conversion)
     assert_first_frame_equals(path, create_picture(0))
+
+
+def list_dropped_frames(path):
+    frames = VideoSource(str(path), 5.0, print).generate_frames()
+    return [index for index, frame in enumerate(frames) if frame.picture is None]
+
+
+def test_truncated_jpeg_is_dropped(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.camera.source.STALE_AGE_S", 60.0)
+    pixels = np.random.default_rng(0).integers(256, size=(96, 128, 3), dtype=np.uint8)
+    Image.fromarray(pixels).save(file := io.BytesIO(), "JPEG")
+    content = file.getvalue()
+    (path := tmp_path / "clip.mjpeg").write_bytes(content * 2 + content[:3000] + content * 2)
+    assert list_dropped_frames(path) == [2]
+
+
+def test_frames_that_refer_to_a_damaged_one_are_dropped(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.camera.source.STALE_AGE_S", 60.0)
+    with av.open(write_video(tmp_path / "clip.h264", 22)) as container:
+        packets = [bytes(packet) for packet in container.demux()]
+    packets[10] = packets[10][:-20]  # a keyframe; the next is 15, at a change of scene
+    (path := tmp_path / "damaged.h264").write_bytes(b"".join(packets))
+    assert list_dropped_frames(path) == list(range(10, 15))
+
+
+def test_position_in_a_stream_without_timestamps_is_in_seconds():
+    with run_mjpeg_camera(frames_per_s=10) as (url, _):
+        frames = VideoSource(url, 60.0, print).generate_frames()
+        first, *_, last = [next(frames) for _ in range(10)]
+        frames.close()
+    assert last.position_s - first.position_s == pytest.approx(
+        last.captured_at_s - first.captured_at_s
+    )
 
 
 @pytest.mark.parametrize("timestamp_step_s", [0.1, 0.1001, 0.0999, 0.04, 0.0])

@@ -94,6 +94,8 @@ class VideoSource:
             self._is_snapshot = container.format.name.endswith(("_pipe", "image2"))
             if self._is_http and container.duration and not self._is_snapshot:
                 self.is_recording = True
+            if stream.cctx.name == "mjpeg":  # it would return a truncated frame as an intact one
+                stream.cctx.options = {"err_detect": "explode"}
             clock, stale_since_s = CaptureClock(self.is_recording, opened_at_s), math.inf
             for picture, has_waited in self._decode_stream(container, stream):
                 now_s = time.monotonic()
@@ -109,14 +111,15 @@ class VideoSource:
                     if not self.is_recording:
                         raise _SourceError("decoding is slower than the stream")
                     clock.restart(now_s)
-                is_usable = is_fresh and not picture.is_corrupt
-                yield SourceFrame(picture if is_usable else None, captured_at_s, clock.position_s)
+                # A stream's timestamps may be FFmpeg's invention.
+                position_s = clock.position_s if self.is_recording else captured_at_s - opened_at_s
+                yield SourceFrame(picture if is_fresh else None, captured_at_s, position_s)
 
     def _decode_stream(
         self, container: av.container.InputContainer, stream: av.VideoStream
     ) -> Iterator[tuple[av.VideoFrame | None, bool]]:
-        """Yield each picture, or None for a damaged packet, and whether its read has waited."""
-        has_picture, packets = False, container.demux()
+        """Yield each picture, or None if it is damaged, and whether its read has waited."""
+        has_picture, is_intact, packets = False, True, container.demux()
         read_at_s = decoded_at_s = time.monotonic()
         waited_s = 0.0
         while True:
@@ -131,9 +134,12 @@ class VideoSource:
                 except av.FFmpegError:
                     pictures = [None]
                 for picture in pictures:
-                    yield picture, waited_s > _WAIT_MIN_S
+                    # Damage spreads to the pictures that are predicted from it.
+                    is_valid = picture is not None and not picture.is_corrupt
+                    is_intact = is_valid and (is_intact or picture.key_frame)
+                    yield picture if is_intact else None, waited_s > _WAIT_MIN_S
                 read_at_s, waited_s = time.monotonic(), 0.0
-                if any(picture is not None for picture in pictures):
+                if pictures and is_intact:
                     has_picture, decoded_at_s = True, read_at_s
             elif now_s - read_at_s > self._timeout_s and not self.is_recording:
                 raise _SourceError(f"no video for {self._timeout_s:g} s")  # but audio, for example
