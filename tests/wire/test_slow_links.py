@@ -55,6 +55,8 @@ def test_upload_with_a_round_trip_of_1_s_reaches_a_returned_quorum(monkeypatch):
 @pytest.mark.parametrize(
     ("round_trip_s", "probe_s", "expected_url"),
     [
+        pytest.param(None, 0.2, "b", id="the replica's link has just filled"),
+        pytest.param(None, 0.9, "a", id="the box's link has just filled"),
         pytest.param(0.8, 0.2, "b", id="the replica's link is congested"),
         pytest.param(0.8, 0.9, "a", id="the box's link is congested"),
         pytest.param(0.05, 0.01, "a", id="the replica is only busy"),
@@ -65,7 +67,8 @@ def test_overdue_upload_leaves_a_congested_replica(
 ):
     async def watch_upload(client):
         attempt = _Attempt("a", asyncio.get_running_loop().create_future())
-        attempt.connection = Mock(read_progress=lambda: Progress(1, 0.0, round_trip_s))
+        progress = Progress(1, 0.0, round_trip_s) if round_trip_s else Progress(1, 1.0, 0.001)
+        attempt.connection = Mock(read_progress=lambda: progress)
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(client._wait_while_healthy(attempt, UPLOAD, 0.0), 2.5)
         urls.append(client.current_url)

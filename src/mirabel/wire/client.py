@@ -500,7 +500,10 @@ class CoordinatorClient:
 
         The queue is then on the replica's link. On the box's own, it would delay every replica.
         """
-        round_trip_s = attempt.connection.read_progress().round_trip_s
+        progress = attempt.connection.read_progress()
+        # A queue that has just filled delays every acknowledgement, so the estimate is still short.
+        is_unacknowledged = 0 < progress.silence_s < self._base_timeout_s
+        round_trip_s = max(progress.round_trip_s, 2 * CONGESTED_ROUND_TRIP_S * is_unacknowledged)
         url = self.urls[(self.urls.index(attempt.url) + 1) % len(self.urls)]
         if round_trip_s > CONGESTED_ROUND_TRIP_S and url != attempt.url == self.current_url:
             with contextlib.suppress(TimeoutError, UnavailableError, RefusedError):
