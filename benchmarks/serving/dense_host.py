@@ -234,7 +234,8 @@ def print_rounds(events):
 
 def print_acceptances(events):
     """Show how much of a flood was still to come at each fault of a coordinator."""
-    times_s = [item.time_s for item in events.get_events(AcceptanceObservation)]
+    acceptances = events.get_events(AcceptanceObservation)
+    times_s, stored_s = ([getattr(x, key) for x in acceptances] for key in ("time_s", "stored_s"))
     for fault in events.get_events(Injection):
         if fault.target == "coordinator" and times_s:
             later_count = sum(time_s > fault.time_s for time_s in times_s)
@@ -242,6 +243,11 @@ def print_acceptances(events):
                 f"{fault.kind} at {fault.time_s:.1f} s: {later_count} of {len(times_s)} uploads "
                 f"were accepted later, the last at {max(times_s):.1f} s"
             )
+            for name, values_s in (("stored on their boxes", stored_s), ("accepted", times_s)):
+                if None not in values_s:
+                    print(
+                        f"quartiles {name}, s:", *np.quantile(values_s, np.arange(5) / 4).round(1)
+                    )
 
 
 def main():

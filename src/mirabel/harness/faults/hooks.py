@@ -123,9 +123,11 @@ class ScenarioHooks(BoxHooks):
             time_s = max(self._clock.get_time_s(), 0.0)
             self._writer.append_event(ReceiptObservation(time_s=time_s, receipt=receipt))
 
-    def record_acceptance(self, upload: Upload) -> None:
+    def record_acceptance(self, upload: Upload, stored_s: float) -> None:
         time_s = max(self._clock.get_time_s(), 0.0)
-        event = AcceptanceObservation(time_s=time_s, round=upload.round, box_id=upload.box_id)
+        event = AcceptanceObservation(
+            time_s=time_s, round=upload.round, box_id=upload.box_id, stored_s=min(stored_s, time_s)
+        )
         self._writer.append_event(event)
 
     def on_bytes_transferred(self, sent_bytes: int, received_bytes: int) -> None:
@@ -162,6 +164,7 @@ class _ScenarioClient(CoordinatorClient):
 
     async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt | None:
         hooks = self._hooks
+        stored_s = hooks.get_time_s()
         if hooks.faults.flood_time_s is not None:
             await asyncio.sleep(max(hooks.faults.flood_time_s - hooks.get_time_s(), 0.0))
         try:
@@ -171,7 +174,7 @@ class _ScenarioClient(CoordinatorClient):
             raise
         hooks.record_receipt(receipt)
         if receipt is None:
-            hooks.record_acceptance(upload)
+            hooks.record_acceptance(upload, stored_s)
         self._start_duplicates(upload)
         return receipt
 

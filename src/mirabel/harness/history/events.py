@@ -64,6 +64,7 @@ class AcceptanceObservation(Event, frozen=True, kw_only=True):
 
     round: int
     box_id: str
+    stored_s: float | None = None  # when the update was on the box's disk
 
 
 class TaskWeightSample(Event, frozen=True, kw_only=True):

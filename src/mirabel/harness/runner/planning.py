@@ -16,6 +16,7 @@ from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
+from mirabel.coordinator.transport.replica_port import DEFAULT_WORKER_COUNT_MAX
 from mirabel.harness.data.assets import Assets
 from mirabel.harness.events import Partition
 from mirabel.harness.faults.links import BoxLink
@@ -29,6 +30,7 @@ TARGET_LATENCY_KEY = "serving.target_latency_ms"
 DENSE_TARGET_LATENCY_MS = 90.0
 _BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250
+_BOXES_PER_PROCESS = 300  # beyond this, a replica needs gateway processes for a flood of uploads
 # Boxes keep requests for as long as labels take, and the size limit does not cut that short.
 _LABEL_SLACK_S = 5.0
 _LABEL_STORE_BYTES_MAX = 256 << 20
@@ -74,6 +76,7 @@ def plan_fleet(
         ),
         tls=tls,
         start_frozen=True,
+        worker_count=DEFAULT_WORKER_COUNT_MAX if scenario.box_count > _BOXES_PER_PROCESS else None,
     )
 
 
