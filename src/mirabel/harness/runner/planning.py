@@ -14,9 +14,9 @@ from mirabel.cluster.cores import DENSE_BOXES_PER_CORE
 from mirabel.cluster.local import plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
+from mirabel.coordinator.transport.replica_port import DEFAULT_WORKER_COUNT_MAX
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
-from mirabel.coordinator.transport.replica_port import DEFAULT_WORKER_COUNT_MAX
 from mirabel.harness.data.assets import Assets
 from mirabel.harness.events import Partition
 from mirabel.harness.faults.links import BoxLink
