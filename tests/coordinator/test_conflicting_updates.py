@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.wire import client
 from mirabel.wire.boxes import Receipt
 from tests.support.coordinators import run_embedded_replicas
@@ -23,7 +23,7 @@ async def test_only_the_counted_one_gets_a_receipt_and_only_the_other_a_refusal(
         uploads = [fleet.create_upload("box-a", seed=seed) for seed in (1, 2)]
         box = fleet.create_client("box-a")
         with monkeypatch.context() as patch:
-            patch.setattr(Replica, "forward_upload", fail_forwarding)
+            patch.setattr(UploadSync, "forward_upload", fail_forwarding)
             for url, upload in zip(fleet.urls[::2], uploads, strict=True):
                 with pytest.raises(client.UnavailableError):
                     await box.put_update(url, upload)

@@ -11,7 +11,7 @@ from aiohttp.test_utils import RawTestServer
 
 from mirabel.box.agent import traffic
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.transport import transfers
 from mirabel.wire.boxes import Receipt
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
@@ -178,7 +178,7 @@ async def test_a_waiting_upload_sees_progress_without_a_probe(tmp_path, monkeypa
         with contextlib.suppress(TimeoutError):
             await wait_until_async(has_progressed, 20)
 
-    monkeypatch.setattr(Replica, "forward_upload", forward_late)
+    monkeypatch.setattr(UploadSync, "forward_upload", forward_late)
     async with run_embedded_replica(tmp_path, tls=True, worker_count=worker_count) as replica:
         client, upload = replica.create_client(BOX_ID), replica.create_upload(BOX_ID)
         await client.put_update(replica.urls[0], upload, 0, connection)

@@ -28,13 +28,14 @@ from mirabel.coordinator.monitoring.last_reports import restore_reports
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
 from mirabel.coordinator.protocol.commits import Absences
 from mirabel.coordinator.protocol.failures import FailureTracker
-from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
 from mirabel.coordinator.replication.health import (
     PAUSE_DURATION_MAX_S,
     Heartbeats,
     accepts_uploads,
     find_blocked_reason,
+    select_closer,
 )
 from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.replication.witness import WitnessCheck
@@ -52,6 +53,9 @@ from mirabel.wire.operator import FleetState, ReplicaStatus
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_S = 0.25
+FLOOD_UPDATE_BYTES_MIN = 512 << 10  # a smaller one is cheap, and a successor's gate needs it
+FLOOD_BYTES_MIN = 48 << 20  # of updates that one replica is verifying or forwarding
+FLOOD_LINGER_S = 2.0  # the close that follows a flood then competes with no fetch
 
 
 class Node:
@@ -90,6 +94,8 @@ class Node:
         self.leader_id: str | None = None
         self.is_closing = self.is_awaiting_uploads = False
         self._early_round = 0
+        self._flood_closer_id: str | None = None
+        self._flooded_at = -math.inf
         self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
         self._accepting_ids: set[str] = set()  # the replicas that took uploads at `_observed_at`
         self._observed_at = self._failed_at = self._returned_at = -math.inf
@@ -216,6 +222,14 @@ class Node:
                 accepting[own_id] = self.create_heartbeat()
         self._accepting_ids, self._observed_at = set(accepting), now
         return accepting
+
+    def _get_flood_closer(self, entry: UploadEntry) -> str | None:
+        now = asyncio.get_running_loop().time()
+        if self.ingest.reserved_bytes > FLOOD_BYTES_MIN:
+            self._flooded_at = now
+        is_flooded = now < self._flooded_at + FLOOD_LINGER_S
+        is_large = entry.size >= FLOOD_UPDATE_BYTES_MIN
+        return self._flood_closer_id if is_flooded and is_large else None
 
     def _list_absences(
         self, round_number: int, base_version: int, uploader_ids: Collection[str]
@@ -402,6 +416,8 @@ class Node:
     def _update_health(self) -> None:
         heartbeats = self.collect_heartbeats()
         self._observe_failures()
+        # In a flood, the counts of held updates are too stale to compare.
+        self._flood_closer_id = select_closer(heartbeats, self.leader_id, held_fraction_min=0)
         reason = find_blocked_reason(heartbeats, self.config.id)
         if reason and not self._blocked_reason and not self.replica.waiting_reason:
             logger.warning("rounds_blocked", extra={"reason": reason})
@@ -461,5 +477,6 @@ class Node:
             get_unix_time=time.time,
             list_absences=self._list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
+            get_flood_closer=self._get_flood_closer,
         )
         return Replica(settings, environment)

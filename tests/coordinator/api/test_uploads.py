@@ -349,7 +349,7 @@ async def test_a_full_disk_refuses_uploads_and_loses_no_other(replica, monkeypat
     await replica.send_upload(replica.create_upload("before"))
     during = replica.create_upload("during")
     with monkeypatch.context() as patch:
-        patch.setattr(transfers, "_write_chunk", fail_write)
+        patch.setattr(transfers, "_write_chunks", fail_write)
         with pytest.raises(UnavailableError, match="No space left on device"):
             await replica.create_client("during").put_update(replica.urls[0], during)
     await replica.send_upload(replica.create_upload("after"))

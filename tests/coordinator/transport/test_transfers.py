@@ -132,13 +132,13 @@ async def test_a_cut_body_is_reported_up_to_its_last_byte(server):
 
 
 async def test_a_trickling_body_is_written_in_few_chunks(server, monkeypatch):
-    offsets, write_chunk = [], transfers._write_chunk
+    offsets, write_chunk = [], transfers._write_chunks
 
     def record_write(path, offset, chunk):
         offsets.append(offset)
         write_chunk(path, offset, chunk)
 
-    monkeypatch.setattr(transfers, "_write_chunk", record_write)
+    monkeypatch.setattr(transfers, "_write_chunks", record_write)
     head = b"POST /body HTTP/1.1\r\nHost: test\r\nContent-Length: 200000\r\n\r\n"
     async with server.serve():
         reader, writer = await server.open_connection(head)

@@ -59,6 +59,7 @@ class Machine:
             get_unix_time=asyncio.get_running_loop().time,
             list_absences=lambda *_: ({}, {}),
             count_boxes_by_variant=dict,
+            get_flood_closer=lambda entry: world.get_flood_closer(entry.round),
         )
         self.process, self.replica = Process(), Replica(settings, environment)
         world.processes.append(self.process)

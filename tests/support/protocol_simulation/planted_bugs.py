@@ -14,6 +14,7 @@ from mirabel.coordinator.protocol.recovery import Recovery
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.protocol.revocations import Revocations
 from mirabel.coordinator.protocol.stable_step import StableStep
+from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.storage.blobs import BlobStore
 from tests.support.protocol_simulation.checker import ViolationError
 from tests.support.protocol_simulation.runs import create_seeded_world
@@ -35,9 +36,9 @@ PLANTED_BUGS = {
         "self.find_valid_upload(round_number, box_id)",
     ),
     "accepted_with_one_copy": (
-        Replica,
+        UploadSync,
         "forward_upload",
-        "self.uploads.find_substitute(entry) == entry",
+        "self._uploads.find_substitute(entry) == entry",
         "False",
     ),
     "close_ignores_revocations": (Revocations, "is_valid", "return", "return True or"),

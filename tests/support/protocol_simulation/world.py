@@ -48,7 +48,7 @@ class World:
         self._slow_label = slow_label
         # Blobs then stay on a bare majority, so that a recovery's mistake loses one.
         self.has_sparse_copies = "successive_empty_disks" in (fault_kinds or ()) or seed % 3 == 0
-        self.has_slow_gate = seed % 5 == 4
+        self.has_slow_gate, self._has_floods = seed % 5 == 4, seed % 7 == 6
         self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
         self._fault_kinds = fault_kinds or self._fault_kinds
         self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])
@@ -111,6 +111,9 @@ class World:
 
     def start_outside(self, coroutine):
         self.watch_task(self.outside.start_task(coroutine))
+
+    def get_flood_closer(self, round_number):
+        return [*self.machines][round_number % len(self.machines)] if self._has_floods else None
 
     async def call_replica(self, sender, receiver, label, handle_request):
         async def run_handler():
@@ -242,7 +245,7 @@ class World:
                 await replica.uploads.add_upload(entry, payload)
             except OSError as error:
                 raise UnavailableError(str(error)) from None
-            await replica.forward_upload(entry, payload)
+            await replica.sync.forward_upload(entry, payload)
             return False
 
         machine = self.random.choice(list(self.machines.values()))

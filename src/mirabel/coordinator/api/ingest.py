@@ -62,7 +62,7 @@ class Ingest:
         self._port = port
         self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
         self._update_bytes_max = get_update_bytes_max(aggregator.get_model(None))
-        self._reserved_bytes = 0
+        self.reserved_bytes = 0
         self._memory_queue = asyncio.Lock()
         self._has_released_memory = asyncio.Event()
         self._request_counts: Counter[str] = Counter()
@@ -210,14 +210,14 @@ class Ingest:
     @contextlib.asynccontextmanager
     async def _reserve_memory(self, size: int) -> AsyncIterator[None]:
         async with self._memory_queue:
-            while self._reserved_bytes and self._reserved_bytes + size > MEMORY_BYTES_MAX:
+            while self.reserved_bytes and self.reserved_bytes + size > MEMORY_BYTES_MAX:
                 self._has_released_memory.clear()
                 await self._has_released_memory.wait()
-            self._reserved_bytes += size
+            self.reserved_bytes += size
         try:
             yield
         finally:
-            self._reserved_bytes -= size
+            self.reserved_bytes -= size
             self._has_released_memory.set()
 
     async def _store_file(self, claim: UploadClaim, path: Path) -> None:
@@ -230,7 +230,7 @@ class Ingest:
         if file is not None:
             await self._replica.uploads.presum_upload(entry, payload)
         with forward_from_file(file):
-            await self._replica.forward_upload(entry, payload)
+            await self._replica.sync.forward_upload(entry, payload)
 
     async def _keep_upload(
         self, architecture: Architecture, claim: UploadClaim, path: Path

@@ -25,6 +25,7 @@ from mirabel.coordinator.protocol.messages import (
 
 # How long a write waits for the fewest replicas that suffice before it is sent to another.
 HEDGE_DELAY_S = 1.0
+PREFERRED_HEDGE_DELAY_S = 3.0
 RESPONSIVENESS_POLL_INTERVAL_S = 0.25
 
 
@@ -63,8 +64,9 @@ class ReplicaSet:
     def is_responsive(self, replica_id: str) -> bool:
         return self._peers.is_responsive(replica_id)
 
-    def list_by_preference(self) -> list[str]:
-        return sorted((self.own_id, *self.peer_ids), key=lambda item: not self.is_responsive(item))
+    def list_by_preference(self, preferred_id: str | None = None) -> list[str]:
+        peer_ids = sorted(self.peer_ids, key=lambda item: item != preferred_id)
+        return sorted((self.own_id, *peer_ids), key=lambda item: not self.is_responsive(item))
 
     async def call(
         self, replica_id: str, request: Request, payload: Bytes = b""
@@ -104,13 +106,18 @@ class ReplicaSet:
         *,
         linger_s: float | None = None,
         excluded_ids: Collection[str] = (),
+        preferred_id: str | None = None,
     ) -> dict[str, Reply]:
         """Return the replies of a majority, or raise `NoQuorumError`.
 
         By default the request goes to as few replicas as suffice. With `linger_s` it goes to every
         responsive replica, and those beyond the majority get that much longer to answer.
+        `preferred_id` is the first peer to get it, and has longer before another does.
         """
-        unsent = [item for item in self.list_by_preference() if item not in excluded_ids]
+        unsent = [
+            item for item in self.list_by_preference(preferred_id) if item not in excluded_ids
+        ]
+        hedge_delay_s = PREFERRED_HEDGE_DELAY_S if preferred_id else HEDGE_DELAY_S
         calls: dict[asyncio.Task[Reply | UnavailableError], str] = {}
         replies: dict[str, Reply] = {}
         failures: dict[str, UnavailableError] = {}
@@ -138,7 +145,7 @@ class ReplicaSet:
                     calls[call] = unsent.pop(0)
                 if not calls:
                     raise NoQuorumError(failures)
-                if not await collect_replies(HEDGE_DELAY_S, asyncio.FIRST_COMPLETED):
+                if not await collect_replies(hedge_delay_s, asyncio.FIRST_COMPLETED):
                     target_count += 1
                     # The pending calls may be to a replica whose disk hangs.
                     for replica_id in list(filter(self.is_responsive, absent_ids)):

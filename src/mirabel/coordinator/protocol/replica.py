@@ -18,7 +18,7 @@ from mirabel.coordinator.protocol.commits import Committer, ListAbsences
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.history import ManifestHistory
-from mirabel.coordinator.protocol.messages import Peers, StoreUpload, UnavailableError, UploadEntry
+from mirabel.coordinator.protocol.messages import Peers, UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.old_uploads import OldReceipts, OldUploadLog
 from mirabel.coordinator.protocol.operations import Operations
 from mirabel.coordinator.protocol.quorum import ReplicaSet
@@ -38,8 +38,6 @@ logger = logging.getLogger(__name__)
 
 BOOT_RETRY_INTERVAL_S = 0.1
 POLL_INTERVAL_S = 1.0
-# A live replica beyond the majority gets this long to take an update. It then fetches it itself.
-FORWARD_LINGER_S = 0.5
 
 
 class UploadRefusedError(Exception):
@@ -80,6 +78,8 @@ class Environment:
     get_unix_time: Callable[[], float]  # only for dates in manifests, and their expiry
     list_absences: ListAbsences
     count_boxes_by_variant: Callable[[], Mapping[int, int]]
+    # The closer, if a spare copy of the update would slow a flood. Only speed depends on it.
+    get_flood_closer: Callable[[UploadEntry], str | None]
 
 
 class Replica:
@@ -104,7 +104,7 @@ class Replica:
         )
         self.archive = Archive(self.blobs, self.replicas)
         self._recovery = Recovery(self.replicas, self.blobs, self.view)
-        self.sync = UploadSync(self.uploads, self.replicas, self.view)
+        self.sync = UploadSync(self.uploads, self.replicas, self.view, environment.get_flood_closer)
         self.versions = VersionReader(self.archive, aggregator)
         self.history = ManifestHistory(
             self.archive, settings.manifest_retention_s, settings.round_period_s
@@ -275,16 +275,6 @@ class Replica:
                 f"the base version is {base_version}, expected {head.current.version}",
             )
         return True
-
-    async def forward_upload(self, entry: UploadEntry, payload: Bytes) -> None:
-        """Once `uploads` has taken it, return when a majority holds an update of this box.
-
-        That is no promise: the copies are unsynced, and a close may have started without them.
-        """
-        if self.uploads.find_substitute(entry) == entry:
-            await self.replicas.write_majority(
-                StoreUpload(entry), payload, linger_s=FORWARD_LINGER_S
-            )
 
     def find_valid_upload(self, round_number: int, box_id: str) -> UploadEntry | None:
         uploads = self.uploads.get_uploads(round_number).get(box_id, ())

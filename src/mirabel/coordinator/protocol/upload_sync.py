@@ -1,26 +1,29 @@
-"""Fetches the updates that a peer holds and this replica lacks.
+"""Sends the updates that this replica receives to its peers, and fetches those that it lacks.
 
-The replica that receives an update sends it to every live peer. This covers what that misses: a
-restart, a cut link, a slow transfer or a damaged copy.
+An update goes to every live peer. In a flood, a large one goes only to a majority with the closer.
+Fetches cover the rest: a restart, a cut link, a slow transfer, a damaged copy or another closer.
 """
 
 import asyncio
 import contextlib
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
-from mirabel.common.files import compute_digest
+from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import (
     ListUploads,
     ReadUpload,
     RefusalError,
+    StoreUpload,
     UnavailableError,
     UploadEntry,
 )
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.uploads import UploadStore
 
+# A live replica beyond the majority gets this long to take an update. It then fetches it itself.
+FORWARD_LINGER_S = 0.5
 POLL_INTERVAL_S = 0.5
 # An update that is missing for fewer polls is probably in transit, and would arrive twice.
 FETCH_DELAY_POLL_COUNT = 4
@@ -31,10 +34,29 @@ FETCH_ATTEMPT_COUNT = 3  # on each holder
 
 
 class UploadSync:
-    def __init__(self, uploads: UploadStore, replicas: ReplicaSet, view: HeadView) -> None:
+    def __init__(
+        self,
+        uploads: UploadStore,
+        replicas: ReplicaSet,
+        view: HeadView,
+        get_flood_closer: Callable[[UploadEntry], str | None],
+    ) -> None:
+        self._get_flood_closer = get_flood_closer
         self._uploads = uploads
         self._replicas = replicas
         self._view = view
+
+    async def forward_upload(self, entry: UploadEntry, payload: Bytes) -> None:
+        """Once `uploads` has taken it, return when a majority holds an update of this box.
+
+        That is no promise: the copies are unsynced, and a close may have started without them.
+        """
+        if self._uploads.find_substitute(entry) == entry:
+            closer_id = self._get_flood_closer(entry)
+            linger_s = None if closer_id else FORWARD_LINGER_S
+            await self._replicas.write_majority(
+                StoreUpload(entry), payload, linger_s=linger_s, preferred_id=closer_id
+            )
 
     async def list_holders(self, round_number: int) -> dict[UploadEntry, list[str]]:
         """Ask a majority, which intersects the one that held an update when it was accepted."""
@@ -62,17 +84,22 @@ class UploadSync:
     async def follow_peer(self, peer_id: str) -> None:
         """Fetch what the peer has listed and this replica still lacks after a delay, forever."""
         source, index = ("", 0), 0  # the peer's boot and the round; how many entries were read
-        listings: deque[Sequence[UploadEntry]] = deque()
+        listings: deque[list[UploadEntry]] = deque()
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if not self._replicas.is_responsive(peer_id):
                 continue
             if len(listings) >= FETCH_DELAY_POLL_COUNT:
-                await self.fetch_missing({item: [peer_id] for item in listings.popleft()})
+                entries, own_id = listings.popleft(), self._replicas.own_id
+                due: list[UploadEntry] = []
+                for item in entries:
+                    is_due = self._get_flood_closer(item) in (None, own_id)
+                    (due if is_due else listings[0]).append(item)
+                await self.fetch_missing({item: [peer_id] for item in due})
             round_number = self._view.get_head().round
             with contextlib.suppress(UnavailableError):
                 reply, _ = await self._replicas.call(peer_id, ListUploads(round_number, index))
-                listings.append(reply.entries)
+                listings.append(list(reply.entries))
                 is_continued = index == 0 or source == (reply.boot_id, round_number)
                 source = (reply.boot_id, round_number)
                 index = index + len(reply.entries) if is_continued else 0

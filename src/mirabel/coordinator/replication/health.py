@@ -57,7 +57,9 @@ def is_close_overdue(heartbeats: Heartbeats, remaining_s: float) -> bool:
     return not is_waiting and -remaining_s > UNCLOSED_DURATION_MAX_S
 
 
-def select_closer(heartbeats: Heartbeats, leader_id: str | None) -> str:
+def select_closer(
+    heartbeats: Heartbeats, leader_id: str | None, held_fraction_min: float = HELD_FRACTION_MIN
+) -> str:
     """Prefer a replica that can close, then one that is closing, has the updates, or leads.
 
     A second close would be safe, but would halve the speed of both.
@@ -70,7 +72,7 @@ def select_closer(heartbeats: Heartbeats, leader_id: str | None) -> str:
             heartbeat is None or not heartbeat.status.ready,
             _find_closing_fault(heartbeat) is not None,
             heartbeat is None or not heartbeat.is_closing,
-            heartbeat is None or heartbeat.uploads.held_count < int(HELD_FRACTION_MIN * held_count),
+            heartbeat is None or heartbeat.uploads.held_count < int(held_fraction_min * held_count),
             replica_id != leader_id,
             replica_id,
         )

@@ -6,8 +6,10 @@ instead of all being late. A transfer between replicas takes none.
 
 import asyncio
 import contextlib
+import errno
 import io
 import math
+import os
 import socket
 import ssl
 import time
@@ -44,6 +46,7 @@ UNDELIVERED_BYTES_MAX = 64 << 10
 RECEIVE_BUFFER_BYTES = 256 << 10
 COPIED_BYTES_MAX = 16 << 20  # of a reply to a peer that is written at once
 WRITE_CHUNK_BYTES = 512 << 10
+PEER_WRITE_BYTES, PEER_CHUNK_COUNT_MAX = 2 << 20, 32
 # A download is cut if one chunk takes this long. The box resumes it.
 WRITE_TIMEOUT_S = 120.0
 # aiohttp reuses the connection that has been idle longest, so a pool shrinks only to the number of
@@ -110,9 +113,15 @@ class Transfers:
                 if is_from_box:
                     await self.upload_turns.wait_for_turn(started_s)
                 request[AWAITS_BODY] = True
-                chunk = await _read_chunk(request, end_offset - offset)
+                chunks = [await _read_chunk(request, end_offset - offset)]
+                size = len(chunks[0])
+                # A peer's copy never resumes from this file, and each write costs a thread's turn.
+                size_max = 0 if is_from_box else min(end_offset - offset, PEER_WRITE_BYTES)
+                while size < size_max and len(chunks) < PEER_CHUNK_COUNT_MAX:
+                    chunks.append(await _read_chunk(request, end_offset - offset - size))
+                    size += len(chunks[-1])
                 request[AWAITS_BODY] = False
-                now_s, received_bytes = time.monotonic(), offset + len(chunk) - start_offset
+                now_s, received_bytes = time.monotonic(), offset + size - start_offset
                 remaining_bytes = end_offset - start_offset - received_bytes
                 if remaining_bytes * (now_s - started_s) <= received_bytes * WAIT_LIMIT_MAX_S:
                     self.received_at = now_s
@@ -121,9 +130,9 @@ class Transfers:
                     BACKLOG_BYTES_MAX // UNWRITTEN_CHUNK_COUNT_MAX
                 ):
                     async with asyncio.timeout(STALL_TIMEOUT_S):
-                        await loop.run_in_executor(executor, _write_chunk, path, offset, chunk)
-                offset += len(chunk)
-                del chunk  # thousands of uploads may be waiting for their next one
+                        await loop.run_in_executor(executor, _write_chunks, path, offset, chunks)
+                offset += size
+                del chunks  # thousands of uploads may be waiting for their next one
         finally:
             _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
@@ -245,11 +254,15 @@ async def _read_chunk(request: web.Request, remaining_bytes: int) -> bytes:
     raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
 
 
-def _write_chunk(path: Path, offset: int, chunk: bytes) -> None:
+def _write_chunks(path: Path, offset: int, chunks: list[bytes]) -> None:
+    """Each system call ends in a wait for the GIL, and a file object makes twice as many."""
     check_free_space(path.parent)
-    with path.open("r+b" if offset else "wb") as file:
-        file.seek(offset)
-        file.write(chunk)
+    descriptor = os.open(path, os.O_WRONLY | (0 if offset else os.O_CREAT | os.O_TRUNC), 0o666)
+    try:
+        if os.pwritev(descriptor, chunks, offset) < sum(map(len, chunks)):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+    finally:
+        os.close(descriptor)
 
 
 def limit_receive_buffer(request: web.Request) -> None:
