@@ -137,10 +137,11 @@ def test_many_labels_overrule_alignment_on_every_box():
     assert fleet.train_box(3) is None  # its alignment would undo their statistics
 
 
-def test_labelled_step_of_one_box_is_not_hidden_by_boxes_without_labels():
+@pytest.mark.parametrize("label_count", [2, 30])
+def test_labelled_step_of_one_box_is_not_hidden_by_boxes_without_labels(label_count):
     fleet = Fleet(4)
     fleet.run_round()
-    result = fleet.run_round([30, 0, 0, 0], has_wrong_labels=True)
+    result = fleet.run_round([label_count, 0, 0, 0], has_wrong_labels=True)
     assert result.rejected == {"0": "too_few_contributors"} and len(result.counted) == 3
     assert not fleet.base.weights[1][scales.GAIN].any()
 

@@ -27,6 +27,7 @@ def create_untrusted_requests():
     string_and_zeros = b'["%b"%b]' % (b"x" * 40_000, b",0" * 40_000)
     nested = repeat_element(b"[[[[]]]]")
     labels = b'{"labels":%b}' % repeat_element(b'{"token":"a","label":0}')
+    ids = b",".join(b'{"id":"%032x","label":0}' % number for number in range(len(labels) // 52))
     bodies = {
         "string_and_zeros": create_document(string_and_zeros),
         "string_and_zeros_in_shape": create_document(string_and_zeros, b"[52,28,28]"),
@@ -42,6 +43,10 @@ def create_untrusted_requests():
         ),
         "gzip_past_the_limit": encode_request(INFER_PATH, gzip.compress(bytes(1 << 24)), _GZIP),
         "many_labels": encode_request(LABELS_PATH, labels),
+        "many_label_ids": encode_request(LABELS_PATH, b'{"labels":[%b]}' % ids),
+        "repeated_label_id": encode_request(
+            LABELS_PATH, b'{"labels":%b}' % repeat_element(b'{"id":"answered","label":0}')
+        ),
         "gzip_many_labels": encode_request(LABELS_PATH, gzip.compress(labels), _GZIP),
         "nested_label": encode_request(
             LABELS_PATH, b'{"labels":[{"id":"answered","label":%b}]}' % nested

@@ -147,6 +147,8 @@ def test_server_with_little_memory_answers_every_expensive_body(tmp_path):
         statuses = {name: server.send_request(request).status for name, request in REQUESTS.items()}
         assert {name for name, status in statuses.items() if status not in (400, 413)} == {
             "many_labels",
+            "many_label_ids",
+            "repeated_label_id",
             "gzip_many_labels",
             "nested_label",
         }
