@@ -92,7 +92,7 @@ def test_labels_found_a_variant_if_there_is_nothing_to_align():
     assert fleet.measure_error(1) < 0.2 < 0.5 < fleet.measure_error(STABLE)
 
 
-@pytest.mark.parametrize("label_counts", [[80, 2, 2, 0, 0], [80, 80, 2, 0]])
+@pytest.mark.parametrize("label_counts", [[400, 2, 2, 0, 0], [400, 400, 2, 0]])
 def test_overruled_alignments_do_not_hide_the_statistics_of_a_labelled_box(label_counts):
     fleet = create_fleet(len(label_counts))
     statistics = fleet.base.weights[1][scales.RUNNING_MEAN]
@@ -103,9 +103,9 @@ def test_overruled_alignments_do_not_hide_the_statistics_of_a_labelled_box(label
 
 def test_return_to_the_stable_scales_does_not_hide_the_step_of_a_labelled_box():
     fleet = create_fleet(5)
-    fleet.run_round([80] * 3, has_wrong_labels=True)
+    fleet.run_round([400] * 3, has_wrong_labels=True)
     updates = {str(i): fleet.train_box(i, focus=ALARM) for i in (3, 4)}
-    updates["0"] = fleet.train_box(0, label_count=80, focus=ALARM, has_wrong_labels=True)
+    updates["0"] = fleet.train_box(0, label_count=400, focus=ALARM, has_wrong_labels=True)
     assert fleet.close_round(updates).rejected == {"0": "too_few_contributors"}
 
 
@@ -113,7 +113,7 @@ def test_short_pooled_steps_limit_a_long_step_that_they_make_public():
     fleet = create_fleet(5)
     updates = {
         str(index): fleet.train_box(index, label_count=count, has_wrong_labels=True)
-        for index, count in enumerate([80, 2, 2, 0, 0])
+        for index, count in enumerate([400, 2, 2, 0, 0])
     }
     updates = {
         key: replace_record(x, variant=STABLE, drift_scores=(20, 20)) for key, x in updates.items()

@@ -16,7 +16,12 @@ from mirabel.learning.training.alignment import Aligner, Estimate
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
 from mirabel.learning.training.optimizer import create_optimizer
-from mirabel.learning.training.pooled_steps import STEP_FRAME_COUNT, PooledSteps
+from mirabel.learning.training.pooled_steps import (
+    FIT_STEP_COUNT_MIN,
+    STEP_FRAME_COUNT,
+    PooledSteps,
+    compute_fit_fraction,
+)
 from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recentering
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
@@ -33,13 +38,13 @@ _DRIFT_PRIORITY = 3.0
 # More new examples than this share the extra epochs, so that a round's steps last until its end.
 _DRIFT_EXAMPLE_COUNT = 40
 # In a drift of the inputs, fewer labelled frames give worse statistics than alignment does.
-_STATISTICS_FRAME_COUNT_MIN = 64
+_STATISTICS_FRAME_COUNT_MIN = 384
 # With no alignment, so few help only a model that errs this often; the alarm may be false.
-_STATISTICS_ERROR_RATE_MIN = 0.3
+_STATISTICS_ERROR_RATE_MIN = 0.4
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
 
-# An update has steps of one kind. "pooled" is for few labels, and "alignment" for none.
-StepKind = Literal["labels", "pooled", "alignment"]
+# An update has steps of one kind. "fit" is for few labels, "pooled" for fewer, "alignment" for none.
+StepKind = Literal["labels", "fit", "pooled", "alignment"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,13 +78,18 @@ class _Round:
     estimate: Estimate | None = None  # of the alignment that the weights hold
     pooled_steps: PooledSteps | None = None
     has_batch_statistics: bool = False  # steps on labels have set the running statistics
+    is_fit: bool = False  # steps on labels have kept them
+
+    @property
+    def is_pooled(self) -> bool:
+        return self.is_fit or self.pooled_steps is not None
 
     def restart_steps(self, shifts: Weights) -> None:
         """As `Trajectory.restart`. The examples still count, once another step has run."""
         self.trajectory.restart(shifts)
         self.task_weight_sums[:] = 0
         self.spent_credit = 0.0
-        self.lacks_compute = self.has_batch_statistics = False
+        self.lacks_compute = self.has_batch_statistics = self.is_fit = False
         self.estimate = self.pooled_steps = None
 
 
@@ -178,7 +188,7 @@ class LocalLearner:
 
     def count_untrained_examples(self) -> None:
         """Add the examples that wait for compute to the weight of this round's update."""
-        if self._round is not None and self._round.pooled_steps is None:
+        if self._round is not None and not self._round.is_pooled:
             self._round.lacks_compute, self._round.end_sequence = True, self.labels.sequence
 
     def start_round(
@@ -253,7 +263,7 @@ class LocalLearner:
         if self._round is None:
             return None
         if self._aligner is not None and self._has_few_frames(self._round, now_s):
-            return self._plan_pooled_step(self._round)
+            return self._plan_pooled_step(self._round, now_s)
         if self._sample_credit < settings.batch_size:
             return None
         slots = self._store.find_recent_slots(now_s)
@@ -301,7 +311,10 @@ class LocalLearner:
         if step.kind == "pooled":
             self._run_pooled_step(self._round, step)
             return
-        if self._aligner and not self._round.has_batch_statistics:
+        if step.kind == "fit" and not self._round.is_fit:
+            self._restart_steps(self._round)
+            self._round.is_fit = True
+        elif step.kind == "labels" and self._aligner and not self._round.has_batch_statistics:
             if self._round.estimate or self.step_count:  # those steps assumed other statistics
                 self._restart_steps(self._round)
             self._round.has_batch_statistics = True
@@ -311,7 +324,8 @@ class LocalLearner:
             optimizer.apply_step(trajectory.weights, gradients, error)
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         credit = max(self._settings.batch_size, len(step.batch.labels))
-        self._sample_credit -= credit
+        # A fit's first steps need no credit, and leave no debt.
+        self._sample_credit -= min(credit, self._sample_credit) if step.kind == "fit" else credit
         self._round.spent_credit += credit
         self._round.task_weight_sums += self._task_weights
         self._round.end_sequence = self.labels.sequence
@@ -339,15 +353,18 @@ class LocalLearner:
             step_count + pass_count,
             state.base_version,
             unlabelled_count=frame_count,
-            is_pooled=state.pooled_steps is not None,
+            is_pooled=state.is_pooled,
             arrival_counts=arrival_counts if has_untrained else (),
         )
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
         is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
-        is_correct &= state.pooled_steps is None
+        is_correct &= not state.is_pooled
         is_zero = (is_correct or step_count == 0) and state.estimate is None
         parameters = state.trajectory.vector[: 0 if is_zero else None]
+        if state.is_fit:
+            base = self._model.flatten_parameters(state.trajectory.base_weights)
+            parameters = base + (parameters - base) * compute_fit_fraction(sum(example_counts))
         return Progress(record, self.labels.compute_used_labels(label_count), parameters)
 
     def build_update(self) -> bytes | None:
@@ -360,6 +377,8 @@ class LocalLearner:
         delta = None
         if len(progress.parameters) and self._round is not None:
             delta = self._round.trajectory.compute_delta(self._optimizer.finish_update)
+            if self._round.is_fit:
+                delta *= compute_fit_fraction(sum(progress.record.example_counts))
         return encode_delta(self._model, self._policy, progress.record, delta)
 
     def _restart_steps(self, state: _Round) -> None:
@@ -387,20 +406,22 @@ class LocalLearner:
         frame_count_min = self._settings.scales.batch_size // 2
         counts, wrong_counts = self.labels.count_by_task(len(self.labels))
         is_mostly_right = sum(wrong_counts) < _STATISTICS_ERROR_RATE_MIN * sum(counts)
-        if (self.is_late and not self._is_stable) or (
-            self._drifted_cameras and (state.estimate or not self._is_stable or is_mostly_right)
-        ):
+        has_drift = self.is_late or self._drifted_cameras
+        if has_drift and (state.estimate or not self._is_stable or is_mostly_right):
             frame_count_min = _STATISTICS_FRAME_COUNT_MIN
         return self._store.count_frames(self._store.find_recent_slots(now_s)) < frame_count_min
 
-    def _plan_pooled_step(self, state: _Round) -> Step | None:
-        """Each unused label is in one step."""
+    def _plan_pooled_step(self, state: _Round, now_s: float) -> Step | None:
+        """Fit the recent frames if they fill a batch. Otherwise each label is in one step."""
         if state.estimate and self._prefers_alignment():
             return None
         # A drift's first labels wait a round for more. A weak variant would end the early rounds.
         is_new = self.is_founding and not self.is_late
         if is_new and self.labels.count_labels(state.start_sequence) == 0:
             return None
+        slots = self._store.find_recent_slots(now_s)
+        if self.labels and self._store.count_frames(slots) >= self._settings.scales.batch_size // 2:
+            return self._plan_fit_step(state, slots, now_s)
         start = state.end_sequence if state.pooled_steps else 0
         positions, sequences = self.labels.list_labels(start)
         if start == 0 and self._is_one_scene(state, positions):
@@ -412,6 +433,16 @@ class LocalLearner:
         units = compute_step_units(self._model, self._costs, len(batch.inputs), OperationCounter())
         end = int(sequences[index])
         return Step(units, batch, "pooled", (start, end), self._store.drawn_positions)
+
+    def _plan_fit_step(self, state: _Round, slots: Array, now_s: float) -> Step | None:
+        step_count = self.step_count if state.is_fit else 0
+        has_credit = self._sample_credit >= self._settings.batch_size
+        if step_count >= (self._settings.step_count_max if has_credit else FIT_STEP_COUNT_MIN):
+            return None
+        if (batch := self._draw_batch(state.trajectory.weights, slots, now_s)) is None:
+            return None
+        units = compute_step_units(self._model, self._costs, len(batch.inputs), OperationCounter())
+        return Step(units, batch, "fit", (0, self.labels.sequence), self._store.drawn_positions)
 
     def _is_one_scene(self, state: _Round, positions: Array) -> bool:
         """Whether several requests have labels, and all show a covered lens or a frozen frame."""
@@ -492,7 +523,7 @@ class LocalLearner:
             return compute_gradients(self._model, state.trajectory.weights, step.batch)
         if state.scale_gradients is None:
             state.scale_gradients = ScaleGradients(self._model, state.trajectory.weights)
-        return state.scale_gradients.compute_gradients(step.batch)
+        return state.scale_gradients.compute_gradients(step.batch, step.kind == "fit")
 
     def _update_drifted_tasks(self, now_s: float) -> None:
         settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)

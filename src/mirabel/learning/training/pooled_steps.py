@@ -1,8 +1,8 @@
 """Labels that are too few to train on alone. Their steps are added up, and not averaged.
 
-Every step starts from the round's base, so the sum hardly depends on how the labels are spread over
-boxes. A step's length is set by its effect on its own labels, which makes one rate suit every
-model. The coordinators continue the box's sum; see journal/pooled-steps.md.
+They leave the running statistics alone. A box with a batch of frames fits them, and sends a part of
+that change. One with fewer takes a step from the round's base for each, whose length is set by its
+effect on its own labels. The coordinators continue the box's sum; see journal/pooled-steps.md.
 """
 
 import math
@@ -26,10 +26,18 @@ _CORRECTION_MAX = 1.0
 # Labels with less error in all give an update of zeros. As one of three contributors, their short
 # step would bound the others'.
 _ERROR_MIN = 0.1
+FIT_STEP_COUNT_MIN = 20
+# Most of a fit's change only suits its own frames, so even many boxes apply only this share.
+_FIT_FRACTION_MAX = 0.8
 
 
 def compute_rate(label_count: float) -> float:
     return _RATE / (label_count + PRIOR_LABEL_COUNT)
+
+
+def compute_fit_fraction(label_count: int) -> float:
+    """The sum of such parts is the fits' mean, times this for the total of their labels."""
+    return _FIT_FRACTION_MAX * label_count / (label_count + PRIOR_LABEL_COUNT)
 
 
 def compute_squared_norm_max(label_count: float, energy: float) -> float:

@@ -13,6 +13,7 @@ from mirabel.learning.training.gradients import expand_gradient
 from mirabel.learning.training.operations import OperationCounter
 
 _MOMENTUM_MIN = 0.1
+_FROZEN_RATE_FRACTION = 0.5  # without batch statistics, nothing undoes a shift of all frames
 
 
 class ScaleOptimizer:
@@ -36,6 +37,7 @@ class ScaleOptimizer:
             return
         self._step_count += 1
         decay = 1 / (1 + self._step_count / self._settings.scales.half_rate_step_count)
+        decay *= 1 if scales.RUNNING_MEAN in values else _FROZEN_RATE_FRACTION
         for name, gradient in values.items():
             tensor = weights[name]
             if limit := scales.STATISTIC_LIMITS.get(name):
