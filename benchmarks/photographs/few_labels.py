@@ -113,6 +113,10 @@ def run_drift(drift):
     for spread in ARGUMENTS.spreads:
         box_count, frame_count, round_count = map(int, spread.split("x"))
         base, indices = aligned, itertools.count()
+        if box_count < 3:  # so few can only train a private variant
+            box_ids = frozenset(map(str, range(box_count)))
+            private = tuple(replace(item, private_box_ids=box_ids) for item in variants)
+            base = base._replace(table=replace(base.table, variants=private))
         for round_index in range(round_count):
             boxes = itertools.islice(indices, box_count)
             labels = (draw_examples(drift, index, frame_count, round_index) for index in boxes)

@@ -29,6 +29,7 @@ _ERROR_MIN = 0.1
 FIT_STEP_COUNT_MIN = 20
 # Most of a fit's change only suits its own frames, so even many boxes apply only this share.
 _FIT_FRACTION_MAX = 0.8
+_FIT_LABEL_COUNT = 96  # fits of fewer labels overshoot even in their mean
 
 
 def compute_rate(label_count: float) -> float:
@@ -36,8 +37,9 @@ def compute_rate(label_count: float) -> float:
 
 
 def compute_fit_fraction(label_count: int) -> float:
-    """The sum of such parts is the fits' mean, times this for the total of their labels."""
-    return _FIT_FRACTION_MAX * label_count / (label_count + PRIOR_LABEL_COUNT)
+    """The close adds these parts up to the fits' mean, shortened for the total of their labels."""
+    fraction = _FIT_FRACTION_MAX * math.sqrt(min(label_count / _FIT_LABEL_COUNT, 1))
+    return fraction * label_count / (label_count + PRIOR_LABEL_COUNT)
 
 
 def compute_squared_norm_max(label_count: float, energy: float) -> float:
