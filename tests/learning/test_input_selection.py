@@ -311,7 +311,7 @@ def test_few_late_labels_among_many_only_stay_out_of_the_stable_model():
         box.add_label(0, False, 5)
     add_labels(box, NIGHT, 3)
     assert not box.selector.has_drift
-    assert NIGHT not in list_trained_conditions(box)
+    assert [item for item in list_trained_conditions(box) if item != FOG] == [DAY]
 
 
 @pytest.mark.parametrize("fault", [None, "frozen", "blank", "corrupt", "absent"])

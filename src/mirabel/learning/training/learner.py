@@ -43,7 +43,7 @@ _STATISTICS_FRAME_COUNT_MIN = 384
 _STATISTICS_ERROR_RATE_MIN = 0.4
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
 
-# An update has steps of one kind. "fit" is for few labels, "pooled" for fewer, "alignment" for none.
+# An update has steps of one kind: "fit" for few labels, "pooled" for fewer, "alignment" for none.
 StepKind = Literal["labels", "fit", "pooled", "alignment"]
 
 
