@@ -1,5 +1,6 @@
 """Modules that take another path under a capture or `vmap`, or after an earlier pass."""
 
+import dataclasses
 import itertools
 import types
 
@@ -167,6 +168,49 @@ def remember_in_a_deep_container(module, inputs):
 )
 def test_stored_module_with_state_answers_each_row_from_its_initial_state(function):
     backbone = create_backbone(lambda module, x: function(module, x if x.sum() > 0 else -x))
+    prepared = backbone.prepare(backbone.initialize_weights(0), 1)
+    for _ in range(2):
+        np.testing.assert_allclose(prepared.compute_features(INPUTS), INPUTS)
+
+
+@dataclasses.dataclass(slots=True)
+class SlottedCounter:
+    count: int = 0
+
+
+def create_counting_tensor():
+    tensor = torch.zeros(()).expand(1)  # its stride is 0
+    tensor.count, tensor.template = 0, torch.empty(3, device="meta")
+    return tensor
+
+
+@pytest.mark.parametrize(
+    "create_counter",
+    [
+        SlottedCounter,
+        create_counting_tensor,
+        lambda: np.array([SlottedCounter()]),
+        lambda: bytearray(1),
+    ],
+)
+def test_state_outside_a_dictionary_does_not_reach_a_later_row(create_counter):
+    class Module(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.gain = torch.nn.Parameter(torch.ones(3))
+            self.counter = create_counter()
+
+        def forward(self, inputs):
+            counter = self.counter[0] if isinstance(self.counter, np.ndarray) else self.counter
+            is_bright = bool(inputs.max() > 7)
+            if isinstance(counter, bytearray):
+                offset, counter[0] = counter[0], counter[0] + is_bright
+            else:
+                offset, counter.count = counter.count, counter.count + is_bright
+            return self.gain * inputs + offset
+
+    spec = ModelSpec((TaskSpec("door", 2),), "a:b", "input", (3,), "FP32")
+    backbone = TorchBackbone(Module, spec)
     prepared = backbone.prepare(backbone.initialize_weights(0), 1)
     for _ in range(2):
         np.testing.assert_allclose(prepared.compute_features(INPUTS), INPUTS)

@@ -1,5 +1,6 @@
 """Serve a module so that no pass reads what an earlier one wrote to its tensors or attributes."""
 
+import array as typed_array
 import logging
 import threading
 import types
@@ -16,6 +17,7 @@ from mirabel.learning.model.backbone import Array, FloatArray
 _HOOK_TABLES = frozenset(name for name in vars(torch.nn.Module()) if "hook" in name)
 # Other threads use these, so they are never reset.
 _SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger)
+_ARRAY_TYPES = (np.ndarray, bytearray, typed_array.array)
 
 
 class GuardedModule:
@@ -35,7 +37,7 @@ class GuardedModule:
         self._module, self._run_module, self._run_new_module = module, run_module, run_new_module
         self._has_state = has_state
         self._lock = threading.Lock()  # a pass may keep its own values in attributes
-        self._containers, self._arrays = _take_snapshot(module)
+        self._containers, self._slots, self._arrays = _take_snapshot(module)
         self._checksums = list(map(_compute_checksum, self._arrays))
 
     def compute_features(self, inputs: Array) -> FloatArray:
@@ -55,20 +57,28 @@ class GuardedModule:
                 container.clear()
                 fill = container.update if isinstance(container, dict | set) else container.extend
                 fill(content)
+        for item, content in self._slots:
+            if _list_ids(slots := _read_slots(item)) != _list_ids(content):
+                for name in slots.keys() - content.keys():
+                    object.__delattr__(item, name)
+                for name, value in content.items():
+                    object.__setattr__(item, name, value)
         return self._module(inputs)
 
 
-def _take_snapshot(module: Any) -> tuple[list[tuple[Any, Any]], list[Any]]:
-    """Return each mutable container in `module` with a shallow copy, and its tensors and arrays."""
+def _take_snapshot(module: Any) -> tuple[list[tuple[Any, Any]], list[tuple[Any, Any]], list[Any]]:
+    """Return the containers and the objects with slots, with shallow copies, and the arrays."""
     containers: list[tuple[Any, Any]] = []
-    arrays, pending, visited = [], [module], set()
+    slots, arrays, pending, visited = [], [], [module], set()
     while pending:
         item = pending.pop()
-        if id(item) in visited:
+        if id(item) in visited or isinstance(item, _SHARED_TYPES):
             continue
         visited.add(id(item))
-        if torch.is_tensor(item) or isinstance(item, np.ndarray):
+        if (torch.is_tensor(item) and not item.is_meta) or isinstance(item, _ARRAY_TYPES):
             arrays.append(item)
+            if isinstance(item, np.ndarray) and item.dtype == object:
+                pending.extend(item.flat)
         elif isinstance(item, dict):
             containers.append((item, dict(item)))
             pending += [value for key, value in item.items() if key not in _HOOK_TABLES]
@@ -77,9 +87,17 @@ def _take_snapshot(module: Any) -> tuple[list[tuple[Any, Any]], list[Any]]:
             pending += item
         elif isinstance(item, tuple):
             pending += item
-        elif hasattr(item, "__dict__") and not isinstance(item, _SHARED_TYPES):
+        if hasattr(item, "__dict__"):
             pending.append(vars(item))
-    return containers, arrays
+        if getattr(type(item), "__slots__", None):
+            slots.append((item, content := _read_slots(item)))
+            pending += content.values()
+    return containers, slots, arrays
+
+
+def _read_slots(item: object) -> dict[str, Any]:
+    state = object.__getstate__(item)
+    return state[1] if isinstance(state, tuple) else {}
 
 
 def _list_ids(container: Any) -> list[int]:
@@ -95,5 +113,5 @@ def _compute_checksum(array: Any) -> tuple[int, int]:
     if torch.is_tensor(array):
         write_count, array = array._version, array.detach()
         array = (array.int_repr() if array.is_quantized else array.to_dense()).contiguous()
-        array = array.flatten().view(torch.uint8).numpy()
+        array = array.as_strided([array.numel()], [1]).view(torch.uint8).numpy()
     return write_count, google_crc32c.value(np.ascontiguousarray(array))
