@@ -52,6 +52,29 @@ Sending each update only to the closer and its successor would need 2.3 copies, 
 
 With gateways, kills 0.7, 3.8 and 4.2 s before the end gave 4.2, 3.7 and 2.2 s on the same six cores, at 41 to 52 core-seconds. On four cores, before gateways, all three took 11 s.
 
+### Two copies under saturation
+
+A round of 1,000 x 2 MB over TLS had fallen from 1.9 to 1.03 times Flower's speed, at 47 to 66 CPU seconds against its 10.6. A count of calls showed that a saturated replica gave up the third copy after 0.5 s,
+which closed its connection, and that the peer then fetched it through its own event loop. 600 emulated boxes on six shared cores, two rounds each:
+
+| Change | CPU ms an upload | Round, s |
+| --- | --- | --- |
+| Before | 54 to 59 | 6.3 to 8.3 |
+| Once any heartbeat shows a queue, copy only to the replica that `select_closer` names | 49, 65 | 7.5, 10.6. Stale counts of held updates moved the closer, which then had to fetch |
+| The same, to the leader if it is healthy, from 16 MB in flight | 38, 42 | 4.7, 6.1 |
+| **Only from 48 MB in flight at this replica** | 38 | 4.1, 4.4 |
+
+The last three rows include spool writes with half as many system calls, which were not measured apart. A queue was the wrong signal, since a steady flow that the replicas keep up with also counts as one.
+The price is paid if the closer dies late in a flood: its successor fetches a third of the updates. With a kill 0.7 s before the end, the commit came after 3.7 s, against 4.2 s before.
+Two copies, a download and their TLS cost about 18 ms by the roofline, so three times Flower, on ten cores, needs a path with almost no Python in it. Larger TLS buffers would save under a tenth, at a cost in memory for every connection.
+
+### A flood of real boxes
+
+With 1,000 real boxes on the replicas' machine, the commit came 14 to 17 s late, and once omitted 164 updates.
+
+- Those 164 agents were still encoding a starved trainer's step at the round's end. They withdrew their announcements and discarded the result. An agent now goes on while the round is open, and starts earlier in the next.
+- We took the delay for starvation too, but it stayed with a quarter of the host idle. A replica on loopback has no gateway process, and one process takes 50 to 100 such uploads a second. Runs of over 300 boxes now have four, as deployments do.
+
 ## Wrong guesses in the closing rule
 
 - **One threshold for "nearly all".** At 99%, 2% of slow links hold every round until half of them finish. At 95%, the tail of a flood is
@@ -66,6 +89,8 @@ With gateways, kills 0.7, 3.8 and 4.2 s before the end gave 4.2, 3.7 and 2.2 s o
 - **At most 2 s for an early round.** With 1,000 starved boxes, one committed 21 updates. In the simulator, with uplinks that fall to 0.1 Mbit/s at the onset, it committed none: 28.8, 22.2 and 25.9% bad answers
   for three seeds. Waiting for the first few gave 25.6, 19.0 and 25.6%. Beyond 32 updates a wait costs more than it gains, so 2 s still applies then. A first version wanted half of each group's weight, and waited 10 s in vain for three slow boxes of six.
   No rule helps where trainers get no CPU time, since no upload progresses.
+- **A slow ping as a backlog.** Any gateway that took 0.1 s to answer held the round, once for 26 s. It now takes 1 s, and only while an announced update is missing.
+- **A failed close that retries at once.** After an election in which boxes backed off, it closed without them. It now counts as a failure, which excuses their silence.
 - **One stall timeout.** With 40 s rounds it was 1 s, less than a box needs to leave a congested replica, and two of eight updates were late. An upload that has begun now gets 2 s.
 
 ## Boxes of 0.4.0
@@ -111,6 +136,7 @@ It costs each follower one gate a round, which matters only where the replicas s
 With one replica at 400 kbit/s, eight real boxes' commit came 5.6 to 11.9 s late. Its boxes stayed until its heartbeats failed, and the closer then waited 1.5 s for one more heartbeat.
 A box now compares the kernel's round trip time on its upload with a probe of the next replica. A busy replica's kernel still acknowledges at once, so a flood moves no box, and on the box's own congested link both are slow.
 One box returned when the queue had drained, and took 11 s, so it now stays away. Ten runs on a heavily loaded host then had delays of 0.3 to 4.8 s, and 5.3 s once, and counted every update. In the two longest, an upload had first stalled for about 3 s.
+A queue that has just filled delays the first acknowledgement too, so the kernel's estimate was still short. Unanswered retransmissions now count as congestion: eight runs had 0.1 to 2.7 s, against 0.5 to 5.2 s in the eight before.
 At 100 kbit/s, with 20% loss, or with either direction cut, the delay was at most 0.2 s, one run each for the leader and a follower.
 
 ## Testing

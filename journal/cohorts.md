@@ -43,7 +43,8 @@ One case is worse than before: a second, small drift that begins together with a
 | `stale_reports` | 100 | 30 | 32 | 6.04%, 6.02% | +0.4 to +3.3, against +2.2 to +8.1 |
 
 The last three use a cohort smaller than the default, which adds noise, to save simulation time. Where all boxes share one model, surging ones get more than their requests with or without sampling,
-presumably since their task has the higher weight. With stale reports the task weights varied by the same 1.58 in both runs. With 24 real boxes and a cohort of 8, five rounds counted 6 to 8 updates.
+since their task has the higher weight. A score of requests alone took the excess from 5.3-6.1 points to between -2.7 and 0.2, with equal bad answers (40 boxes, one seed).
+But `uneven_labels` then had 20.57% against 20.22% (20 boxes, one seed), and an excess for the busiest task is what the controller asks for, so the task weights stay. With stale reports the task weights varied by the same 1.58 in both runs. With 24 real boxes and a cohort of 8, five rounds counted 6 to 8 updates.
 
 ## Late updates are dropped
 
