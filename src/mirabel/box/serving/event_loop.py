@@ -80,7 +80,8 @@ class EventLoop:
         # SCHED_RR's own time slice is 100 ms, so a server with a backlog would make the other
         # servers on its core late.
         if self._is_real_time and time.monotonic() - self._running_since_s > 2 * _TIME_SLICE_S:
-            os.sched_yield()
+            if os.sched_getscheduler(0) == os.SCHED_RR:  # a slow model's server leaves it
+                os.sched_yield()
             self._running_since_s = time.monotonic()
 
     def handle_events(self) -> None:

@@ -11,7 +11,7 @@ from typing import Any
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
-from mirabel.box.serving.priority import is_real_time
+from mirabel.box.serving.priority import is_real_time, leave_real_time
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.backoff import generate_backoffs
@@ -34,6 +34,8 @@ logger = logging.getLogger(__name__)
 # second niceness on a device that batches leave mostly idle.
 _BUSY_NICENESS, _IDLE_NICENESS = 10, 1
 _BUSY_UTILIZATION = 0.25
+# A slower model can fill a core, and its long loads would be preempted while they hold the GIL.
+_REAL_TIME_ROW_MAX_S = 0.001
 _WORKER_COUNT_MAX = 16  # one event loop cannot feed more
 # The supervisor's probes wake the loop, so a retry needs no timer.
 _RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S = 2.0, 60.0
@@ -41,6 +43,10 @@ _RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S = 2.0, 60.0
 
 def count_workers() -> int:
     return min(count_available_cores(), _WORKER_COUNT_MAX)
+
+
+def _measure_row_time(prepared: PreparedModel) -> float:
+    return measure_row_times([prepared], create_probe_inputs(prepared.model.spec, 1))[0]
 
 
 class ModelLoader:
@@ -52,6 +58,8 @@ class ModelLoader:
         self._worker_counts: dict[tuple[str, str], int] = {}  # by runtime and precision
         self._busy_worker = BackgroundWorker(shared_state.announcement_descriptor, _BUSY_NICENESS)
         self._idle_worker = BackgroundWorker(shared_state.announcement_descriptor, _IDLE_NICENESS)
+        self._pool_worker = BackgroundWorker(shared_state.announcement_descriptor)
+        self._has_pool = False
         self._model = model
         self._shared_state = shared_state
         self._reader = VerifiedModelReader(
@@ -78,13 +86,9 @@ class ModelLoader:
                 return None
             backbone, self._backbone = self._backbone.result(), None
             self.has_backbone = True
-            has_pool = isinstance(backbone, PreparableBackbone) and count_runtime_threads() > 1
-            if has_pool and not is_real_time():
-                # Every batch waits for the runtime's thread pool, which keeps the priority of the
-                # thread that has loaded the model. A lower real-time level still precedes normal
-                # threads, while a load at the same level keeps a server waiting for up to 100 ms.
-                worker = BackgroundWorker(self._shared_state.announcement_descriptor)
-                self._busy_worker = self._idle_worker = worker
+            self._has_pool = (
+                isinstance(backbone, PreparableBackbone) and count_runtime_threads() > 1
+            )
         loaded = None
         if self._loading is not None:
             announcement, future = self._loading
@@ -107,6 +111,11 @@ class ModelLoader:
         return loaded
 
     def select_worker(self, utilization: float) -> BackgroundWorker:
+        # Every batch waits for the runtime's thread pool, which keeps the priority of the thread
+        # that has loaded the model. A lower real-time level still precedes normal threads, while a
+        # load at the same level keeps a server waiting for up to 100 ms.
+        if self._has_pool and not is_real_time():
+            return self._pool_worker
         return self._busy_worker if utilization > _BUSY_UTILIZATION else self._idle_worker
 
     def _start_load(self, announcement: Announcement, utilization: float) -> None:
@@ -144,6 +153,9 @@ class ModelLoader:
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
         model, weights = self._reader.read_model(path)
+        is_checked = is_real_time() and self._announcement is None
+        if is_checked and _measure_row_time(model.prepare(weights, 1)) > _REAL_TIME_ROW_MAX_S:
+            leave_real_time()
         prepared, worker_count = self._prepare_model(model, weights)
         adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
         return LoadedModel(version, variant, model, prepared, adaptation, worker_count=worker_count)
@@ -160,10 +172,8 @@ class ModelLoader:
             return model.prepare(weights), 1
         prepared = model.prepare(weights, 1)
         if (key := (prepared.runtime, prepared.precision)) not in self._worker_counts:
-            is_parallel = prepared.runtime == "onnxruntime" and (
-                measure_row_times([prepared], create_probe_inputs(model.spec, 1))[0]
-                <= self._row_s_max
-            )
+            is_parallel = prepared.runtime == "onnxruntime"
+            is_parallel = is_parallel and _measure_row_time(prepared) <= self._row_s_max
             self._worker_counts[key] = core_count if is_parallel else 1
         if self._worker_counts[key] == 1:
             return model.prepare(weights), 1

@@ -45,7 +45,21 @@ def lower_priority(niceness: int) -> None:
     """Add to the calling thread's niceness. A real-time thread ignores that, and loses a level."""
     os.nice(niceness)
     if niceness and is_real_time():
-        os.sched_setparam(0, os.sched_param(SERVER_REAL_TIME_PRIORITY - 1))
+        set_real_time_level(0, SERVER_REAL_TIME_PRIORITY - 1)
+
+
+def set_real_time_level(thread_id: int, level: int) -> None:
+    """Set `level`, or the highest that is permitted. A normal thread stays as it is."""
+    for candidate in range(level, 0, -1):
+        with contextlib.suppress(OSError):
+            return os.sched_setparam(thread_id, os.sched_param(candidate))
+
+
+def leave_real_time() -> None:
+    """Return every thread of this process to the normal policy."""
+    for thread in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(int(thread.name), os.SCHED_OTHER, os.sched_param(0))
 
 
 def shorten_time_slice(slice_s: float) -> None:

@@ -1,4 +1,4 @@
-"""Load and measure a model between the batches of the one that is served.
+"""Measure a model between the batches of the one that is served.
 
 Each measurement has the device to itself, in a part of the plan that admission accounts for.
 """
@@ -6,25 +6,17 @@ Each measurement has the device to itself, in a part of the plan that admission 
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
-from typing import Any
 
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import Inference, LoadedModel, compute_batch, create_probe
 from mirabel.box.serving.device import Device
-from mirabel.box.serving.priority import is_real_time
 from mirabel.scheduling.core import ServingCore
 
 _DURATION_FACTOR = 1.25  # a reservation exceeds the expected duration by this factor
 # The pause after a measurement is its duration, times the utilization, times this. Up to a
 # utilization of 0.8, that is enough for the requests that it has delayed.
 _PAUSE_FACTOR, _PAUSE_MAX_S = 5.0, 0.3
-# A loader is starved if, in one interval, its CPU time is below the first fraction and that of its
-# process above the second. One of many servers on a core is far below that, and would free nothing.
-_STARVATION_INTERVAL_S = 0.1
-_LOADER_CPU_FRACTION_MIN, _PROCESS_CPU_FRACTION_MAX = 0.05, 0.4
-_IDLE_S = 0.025
 
 
 @dataclass(slots=True)
@@ -33,33 +25,6 @@ class Reservation:
     requested_at_s: float = field(default_factory=time.monotonic)
     started: threading.Event = field(default_factory=threading.Event)  # set by the event loop
     is_finished: bool = False  # set by the measuring thread
-
-
-def wait_for_loader(
-    worker: BackgroundWorker,
-    future: Future[Any],
-    post_reservation: Callable[[Reservation], None],
-) -> None:
-    """Wait for `future`, and leave the device idle for `_IDLE_S` whenever `worker` is starved.
-
-    Real-time priorities are strict, so `worker` runs only while the server leaves a core idle.
-    The engine holds one reservation, so one thread must run this and all measurements.
-    """
-    while True:
-        start_s, process_s, loader_s = time.monotonic(), time.process_time(), worker.read_cpu_time()
-        if wait([future], _STARVATION_INTERVAL_S if is_real_time() else None).done:
-            return
-        elapsed_s = time.monotonic() - start_s
-        if (
-            worker.read_cpu_time() - loader_s < _LOADER_CPU_FRACTION_MIN * elapsed_s
-            and time.process_time() - process_s > _PROCESS_CPU_FRACTION_MAX * elapsed_s
-        ):
-            reservation = Reservation(_DURATION_FACTOR * _IDLE_S)
-            post_reservation(reservation)
-            reservation.started.wait()
-            wait([future], _IDLE_S)
-            reservation.is_finished = True
-            post_reservation(reservation)
 
 
 class InterleavedMeasurer:
@@ -98,7 +63,7 @@ class InterleavedMeasurer:
         if not self._durations_s:
             # Nothing bounds the first row, so it runs beside the batches, as a load does.
             future = self._load_worker.submit(self._measure_first_row)
-            wait_for_loader(self._load_worker, future, self._post_reservation)
+            self._load_worker.prevent_starvation(future)
             self._durations_s[1] = future.result() + self._core.latency.predict_duration(1)
         known_count = max(count for count in self._durations_s if count <= row_count)
         return self._durations_s[known_count] * row_count / known_count

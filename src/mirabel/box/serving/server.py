@@ -37,7 +37,7 @@ from mirabel.box.serving.priority import (
 )
 from mirabel.box.serving.protocol import accepts_encoded_images
 from mirabel.box.serving.refusals import REFUSAL_ERRORS
-from mirabel.box.serving.reservations import InterleavedMeasurer, wait_for_loader
+from mirabel.box.serving.reservations import InterleavedMeasurer
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.box.shared_state import SharedState
@@ -287,10 +287,8 @@ class _Server:
             self._start_calibration(loaded)
 
     def _monitor_load(self, worker: BackgroundWorker, future: Future[Any]) -> None:
-        # The batches of a replay leave most of the CPU idle.
-        if is_real_time() and self._engine.core and not self._engine.core.is_replaying:
-            post_reservation = self._engine.post_reservation
-            self._worker.submit(lambda: wait_for_loader(worker, future, post_reservation))
+        if is_real_time() and self._engine.core:
+            self._worker.submit(lambda: worker.prevent_starvation(future))
 
     def _schedule_swap(self, loaded: LoadedModel, latency: LatencyModel | None) -> None:
         self._next_loaded, self._next_latency = loaded, latency
