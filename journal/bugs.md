@@ -225,7 +225,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [One retry on a read-only disk discarded all waiting frames](bug-read-only-disk-discards-waiting-frames.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
-- [An overloaded real-time box on one core loaded no new version (partly open)](bug-real-time-loader-starves.md)
+- [An overloaded real-time box on one core loaded no new version](bug-real-time-loader-starves.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
 - [A rebuild of five replicas overwrote both intact databases (partly open)](bug-rebuild-overwrites-intact-databases.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
@@ -294,7 +294,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
 - [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
-- [With a latency target, throughput collapses beside busy processes (open)](bug-shedding-beside-other-work.md)
+- [With a latency target, throughput collapses beside busy processes (open before Linux 6.12)](bug-shedding-beside-other-work.md)
 - [One box's short absence split a variant of three boxes](bug-short-absence-splits-variant.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)

@@ -52,7 +52,7 @@ AMX is slower for 64 channels at 224 px.
 - A zero-copy RGBX image saves two releases of the GIL, but resizes 4% more slowly at 224 px. A faster resize would change the pixels.
 - The benchmark of priorities answered only 29 frames/s at 224 px because its model was in float32.
 
-## What remains
+## What remained then
 
 [Performance](../docs/performance.md#resnet-18-on-several-cores) has the results. The aim of 90% of the runtime's rate is missed: the box has 65 to 93%.
 
@@ -65,6 +65,34 @@ AMX is slower for 64 channels at 224 px.
   (medians of three). At 96 px both servers had runs with nothing on time, probably since the generator was starved, so those say nothing.
 - **Hazards within 60 ms**, on one core at 224 px beside 240 other frames/s: 1,195, 1,198 and 1,198 of 1,199, which is 99.8% against an aim of 99.9%. The others were late.
   With batches of half the timeout, not a quarter, it was 2,683 of 2,697 in three runs at 280 and 300 frames/s.
+
+## 250 JPEG frames a second on four cores
+
+Each frame has 16 ms. These are one core's times on the busy Xeon, for a 720p JPEG of 119 kB and 224 px.
+
+| Stage | ms | Limit |
+| --- | --- | --- |
+| libjpeg at half scale | 3.2 | 2.0, which an eighth of the scale still takes: entropy decoding |
+| Copy and resize | 1.3 to 2.1 | Any faster filter changes the pixels |
+| Normalising and rounding the input | 0.4 | About 0.1, with a table; not built |
+| Backbone, in a batch of 3 | 8.1 | 1.81 GMAC take 6.7 ms at VNNI's 128 a cycle, and 0.85 ms at AMX's 1,024 |
+| HTTP and admission | 0.5 | |
+
+AMX's peak is out of reach here. For the four kinds of 3x3 layer, ONNX Runtime's better kernel took 0.47, 0.46, 0.36 and 0.46 ms, and oneDNN's 0.30, 0.29, 0.28 and 0.46.
+oneDNN adds the bias after scaling, so it would round some activations differently, and an answer would no longer be reproducible. Two output pixels as one were slower.
+
+| Change | Measured |
+| --- | --- |
+| A drift's allowance withholds one worker, and no longer idles all: the trainer has one thread | The trainer gets 0.32 to 0.43 of a core. In virtual time, 6.7 points of refusals buy 0.33; idling four workers for as many would buy 0.08 |
+| A frozen pass scales by one batch norm, and measures moments in blocks that fit the cache | An alignment pass at 224 px: 1.3 to 0.85 s, and 641 to 492 MB. A pooled step: 1.1 to 0.65 s. The results' sums were equal |
+| [A larger sample of late labels](box-memory.md#below-the-frame-store) | The first version came 38 s into the drift, where there had been none |
+| Processes decode, and a free worker starts before the answers are sent | On seven cores at 96 px, 800 and 846 JPEG frames/s became 904 and 828, in separate runs, the later with about a core taken by other work. Idle cores: 2.9 to 1.6 |
+
+**Compute was not the only reason for no update.** With 0.4 of a core the box still had none. Alignment lowered this model's confidence, from 0.81 to 0.70, and so was rejected; and too few labels matched.
+
+**Hazards.** An urgent request overtook only if it would be late, so many ended just when they were due, with a margin of 13 ms. Now the highest priority goes first, and a batch
+is rounded to the nearest row of its limit, not up. In virtual time with stalls of 18 ms, 60 late and 36 refused of 9,000 became 0 and 2; the rounding lowered the 99th percentile for 11 ms rows from 45 to 30 ms, for 1.5% of the answers.
+On one core, 13,785 of 13,795 were in time, in five runs. The old rule had 6,591 of 6,597 in three runs beside them, so those runs do not separate the two.
 
 ## Admission
 
