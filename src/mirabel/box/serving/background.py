@@ -39,7 +39,7 @@ class BackgroundWorker:
         return future
 
     def prevent_starvation(self, future: Future[Any]) -> None:
-        """Wait for `future`, and raise the thread above the servers for a turn whenever it is starved.
+        """Wait for `future`, and raise the thread above the servers whenever it is starved.
 
         Real-time levels are strict, so it otherwise runs only while they leave a core idle.
         """

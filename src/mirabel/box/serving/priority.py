@@ -52,7 +52,8 @@ def set_real_time_level(thread_id: int, level: int) -> None:
     """Set `level`, or the highest that is permitted. A normal thread stays as it is."""
     for candidate in range(level, 0, -1):
         with contextlib.suppress(OSError):
-            return os.sched_setparam(thread_id, os.sched_param(candidate))
+            os.sched_setparam(thread_id, os.sched_param(candidate))
+            return
 
 
 def leave_real_time() -> None:
