@@ -30,7 +30,7 @@ _LOG_SIZE_MAX = 8.0
 # In cells. A cell this close to an object's centre detects it. The next ones only learn its box,
 # so that they are suppressed as duplicates.
 _CENTRE_RADIUS, _BOX_RADIUS = 0.75, 1.5
-_BOX_LOSS_WEIGHT, _BOX_LOSS_KNEE = 2.0, 0.1
+_BOX_LOSS_WEIGHT, _BOX_LOSS_KNEE = 6.0, 0.1
 # A frame's loss is divided by its detecting cells, but by no fewer: empty frames would dominate.
 _CELL_COUNT_MIN = 8
 

@@ -13,6 +13,7 @@ from mirabel.learning.training.gradients import expand_gradient
 from mirabel.learning.training.operations import OperationCounter
 
 _MOMENTUM_MIN = 0.1
+_DETECTION_RATE_FRACTION = 0.25  # at the other heads' rate, the steps' noise blurs the boxes
 _FROZEN_RATE_FRACTION = 0.5  # without batch statistics, nothing undoes a shift of all frames
 
 
@@ -63,5 +64,7 @@ def compute_head_rates(model: Model, weights: Weights, settings: ScaleSettings) 
     deviations = [weights[HEAD_WEIGHT][:, columns].std() for columns in model.head_slices]
     rates = dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), np.repeat(deviations, model.class_counts))
     for head in model.detectors.values():
-        rates[head.output_name] = weights[head.output_name][:-1].std(axis=0)
+        rates[head.output_name] = _DETECTION_RATE_FRACTION * weights[head.output_name][:-1].std(
+            axis=0
+        )
     return {name: rate * settings.head_learning_rate for name, rate in rates.items()}
