@@ -283,6 +283,14 @@ async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box,
     record = await collect_update(fleet)
     assert record.weight_counts == (40, 0, 0)
     assert record.step_count > 0
+    trained_count = record.example_counts[0]
+    while trained_count < 40:  # a round may end before the steps have drawn every label
+        upload_count = len(fleet.uploads)
+        fleet.commit_version()
+        fleet.set_remaining_s(2.0)
+        await wait_until_async(lambda count=upload_count: len(fleet.uploads) > count)
+        trained_count += inspect_update(MODEL, fleet.uploads[-1][1]).record.example_counts[0]
+    assert trained_count == 40
     assert box.pids["server"] == server_pid
     assert os.sched_getscheduler(box.pids["trainer"]) == os.SCHED_IDLE
 

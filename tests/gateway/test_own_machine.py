@@ -169,8 +169,8 @@ async def test_it_leaves_a_replica_whose_disk_is_faulty(tmp_path, monkeypatch):
         run_gateway(fleet) as (config, _),
     ):
         faulty_urls.add(url := order_replicas(config.id, config.coordinator_urls)[0])
-        await wait_for_status(fleet, url, "/readyz", 503)  # so a load balancer leaves it too
         await asyncio.wait_for(fleet.send_upload(fleet.create_upload("box-a"), [config.url]), 20)
+        await wait_for_status(fleet, url, "/readyz", 503)  # so a load balancer leaves it too
 
 
 async def test_failover_ends_a_request_that_is_still_connecting():

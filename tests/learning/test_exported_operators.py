@@ -30,6 +30,13 @@ def assign_through_view(x):
     return x
 
 
+def mask_through_view(x):
+    mask = torch.zeros_like(x, dtype=torch.bool)
+    view = mask[:, :1]
+    view |= x[:, :1] > 100
+    return x.masked_fill(mask, 0)
+
+
 def assign_through_dropout(x):
     torch.nn.Dropout().eval()(x).relu_()
     return x
@@ -86,6 +93,7 @@ TRANSLATED_ON_PAIRS = {
         lambda x: (x >= 1) & ~(x == 254) | (x <= -3) ^ (x != 0),
         lambda x: torch.cosine_similarity(x[:, None] / 1e5, 1e-4 * torch.eye(2), dim=-1),
         assign_through_view,
+        mask_through_view,
         assign_through_dropout,
     ),
     "along_rows": (
@@ -145,6 +153,8 @@ UNTRANSLATED = {
     "branch": branch_without_warning,
     "equal": lambda x: x + 1 if torch.equal(x, 0 * x) else x,
     "selection_size": lambda x: 8 * x if (x.mean(1) < 0.1).nonzero().numel() else x,
+    "selection_rank": lambda x: 8 * x if (x.mean(1) < 0.1).nonzero().squeeze().dim() else x,
+    "selection_rows": lambda x: 8 * x if (x.mean(1) < 0.1).nonzero().unbind() else x,
     "numpy": lambda x: torch.from_numpy(x.numpy() - x.numpy().min()),
 }
 # Whether `torch.export` captures these depends on PyTorch's version.

@@ -642,7 +642,8 @@ def test_late_labels_of_an_ended_drift_found_a_variant_for_its_return(
     assert box.selector.get_camera_model(camera) == expected
     add_wrong_labels(box, labelled)
     assert not box.selector.get_focus().is_alarmed
-    for duration_s, brightness, model in ((30, present, expected), (4, labelled, 1)):
+    steps = ((30, present, expected), (4, labelled, 1), (26, labelled, 1))
+    for duration_s, brightness, model in steps:
         box.run(duration_s, [], brightness, has_compute=False)
         assert box.selector.get_camera_model(camera) == model
 

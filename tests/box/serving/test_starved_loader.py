@@ -54,7 +54,7 @@ def test_version_is_served_if_its_loader_runs_only_above_other_servers(
     function = getattr(owner, name)
     monkeypatch.setattr(owner, name, run_after_turns)
     monkeypatch.setattr(server, "has_same_runtime", lambda *_: False)
-    with run_server_process(tmp_path, device=device, deadline_ms=5000) as process:
+    with run_server_process(tmp_path, device=device) as process:
         process.serve_model(9)
         reply = process.connect().send_request(encode_inference(create_images(1)))
         assert reply.document["model_version"] == "9"
