@@ -23,7 +23,7 @@ box of 0.4.0 still reads an existing fleet's configuration. It refuses a configu
 `[1, None, None]` and `[1, , ]` had each needed a patch, and five functions looked for masks at different stages.
 
 **Decision.** A cell is split once, with its empty items. One function asks whether position matters in any cell; if so,
-every cell must be a mask. docs/datasets.md has the rule.
+every cell must be a mask. [The readers' guide](../src/mirabel/learning/datasets/README.md#masks) has the rule.
 
 | Option | Verdict |
 | --- | --- |

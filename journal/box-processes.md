@@ -59,3 +59,23 @@ had 49 MB (supervisor 4.3, server 18.0, agent 11.0, trainer 16.2) and one surgin
 | Fill the allocators' free slots before the fork, so that children allocate on new pages | 0.2 MB a process; dropped |
 | Python 3.14, whose interned strings are immortal | The agent and the trainer gained 0.5 MB or less |
 | Trim the trainer's heap whenever it runs out of work | 1.8 MB on a quiet box; dropped, since each burst of steps would fault the pages in again, and CPU is scarcer |
+
+## A later measurement
+
+Per box at 20 requests/s with the reference model, on a 32-vCPU AMD EPYC virtual machine
+(`python benchmarks/box/process_costs.py out --boxes 6`):
+
+| Process | CPU ms/s | Wake-ups/s | Private memory, MB |
+| --- | --- | --- | --- |
+| supervisor | 0.06 | 0.4 | 2.1 |
+| server | 19.8 | 39 | 10.3 |
+| agent | 0.60 | 0.9 | 10.4 |
+| trainer | 1.0 | 0.5 | 12.3 |
+
+The trainer's last two steps take another 4 MB of shared memory. The agent writes 2.3 MB a round, of which 2 MB is the new model.
+
+A ResNet-18 box at 96 px peaks at 718 MB through a labelled surge with rounds, or 824 MB if its labels are 10 s late (`benchmarks/box/peak_memory.py`; three runs and one).
+That includes all 147 MB of library code. With no label, or after one that found no frame, its frames take up to 250 MB more.
+
+From `mirabel box` to a ready server takes about 1 s with the reference model. ResNet-18 at 96 px
+takes 4 to 5 s, of which importing PyTorch is 1.8 s (AMD EPYC virtual machine, warm page cache).

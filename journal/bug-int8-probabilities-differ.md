@@ -15,6 +15,6 @@ training changes in every version, so a bound that `fit` measures does not hold 
 **Attempt.** `auto` also required probabilities within 1e-4 on the gate's rows, the tolerance of the float32 graph. Two test
 models with every layer in INT8 differed by 0.007 and 0.024, so the check rejects them, and
 `test_auto_limits_the_mean_loss_and_each_tasks` failed. That is in effect `--precision fp32`, which exists, and takes 3.8 times as
-long per row for ResNet-18 ([measured earlier](../docs/models.md#int8)). The change was undone. A looser bound was not tried.
+long per row for ResNet-18 ([measured earlier](../docs/sizing.md#what-to-expect)). The change was undone. A looser bound was not tried.
 
 **Test.** `test_int8_probabilities_equal_the_float_models` is expected to fail.

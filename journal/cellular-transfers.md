@@ -60,3 +60,36 @@ The runs above shared saturated cores. Repeated at fbe528a on two cores each, wi
 the default gave 25.2% bad answers and counted 18 of the slow boxes' 18 updates. Uncompressed transfers
 gave 45.6% and counted 12, missing rounds 2 and 3. The uncompressed result thus varies widely with which
 rounds it misses.
+
+## Measured traffic
+
+On a 32-vCPU AMD EPYC virtual machine.
+
+**Reports** cost 11.9 kB a round with TLS, 5.4 kB up and 6.5 kB down:
+
+```sh
+mirabel run benchmarks/box/steady.toml --boxes 4 --tls --policy frozen --output-dir out
+```
+
+At that rate, the task weights of 1,000 boxes settle 20 s after a surge begins
+(`python benchmarks/box/report_policies.py`, in virtual time).
+
+**Whole runs** with TLS, in a network namespace with an MTU of 1,500, one run each. They had
+2.5-bit updates, 2.7-bit deltas and no early commits. With the defaults, the simulator counts 170 to
+195 kB every two minutes for `stadium_exit` and `storm`, where it counts 250 to 310 kB for those settings.
+
+| Scenario | Boxes | kB up and down per box and round | Bad answers |
+| --- | --- | --- | --- |
+| `two_drifts`: two variants, with trials and returns | 20 | 148 + 214 | 19.5% |
+| `storm`: 3 surging boxes on 0.5 Mbit/s uplinks that cut a tenth of their transfers | 10 | 155 + 170 | 16.7% |
+
+```sh
+unshare -n sh -c 'ip link set lo up mtu 1500 && mirabel run storm --boxes 10 --seed 11 --tls --output-dir out'
+```
+
+No request was late or lost, and in `storm` every box's update was counted in all eight rounds. A box
+that returns from a variant downloads up to 2 MB in that one round.
+
+**ResNet-18 that trains scales**, in the nine runs [on photographs](../docs/photographs.md), with early commits and TLS. Six of eight
+boxes surge into a drift, and a box moves **88 to 90 kB every two minutes** as a mean. The count starts at the first
+commit, so it omits the 47 MB with which a box gets version 1. Loopback's large packets have fewer headers than a cellular link's.

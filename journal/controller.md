@@ -59,3 +59,30 @@ any policy, a manifest's weights are up to two rounds old. The replicas do bette
 the controller, and one that starts takes the leader's current weights. The simulator now does the
 latter. On a real cluster (12 boxes, reports 10 s stale, the leader killed 80 s into a surge), the
 surging task's weight stayed between 0.77 and 0.78 across the change.
+
+## Measured stability
+
+![Task weights over time: the controller on the left, naive max-weight on the right](../docs/images/stale-reports.png)
+
+`stale_reports` with `dpp` on 200 simulated boxes, seed 201. Demand surges on one task and then
+moves to another.
+
+| reports | controller | variation per minute | settling | late or lost |
+| --- | --- | --- | --- | --- |
+| 10 s stale | drift-plus-penalty | 0.034 | 20 s, 28 s | 0 |
+| 10 s stale | the same without backlog | 0.038 | 20 s, 28 s | - |
+| 10 s stale | naive max-weight | 0.939 | never, never | - |
+| 30 s stale | drift-plus-penalty | 0.032 | 42 s, 52 s | 0 |
+| 30 s stale | the same without backlog | 0.040 | 42 s, 53 s | - |
+| 30 s stale | naive max-weight | 0.352 | never, never | - |
+| 10 s stale, 2 leader changes | drift-plus-penalty | 0.037 | 20 s, 27 s | 0 |
+
+Variation is half the L1 change of the weights, from 90 s after a surge starts until it ends.
+Settling is the time from each of the two surges' starts until every weight stays within 0.05 of its
+mean over that period. Max-weight and the variant without backlog are replayed on the same reports.
+For max-weight, each box's wrong answers fill its queues and the share granted drains them. A
+simulated new leader starts with no demand estimate, which is the worst case.
+
+```sh
+python benchmarks/policies/stale_reports.py --boxes 200 --seed 201 --output-dir stale-reports
+```

@@ -44,3 +44,9 @@ reasoned and then tested for behaviour; none was compared by measurement.
   `public_monitoring` restores open figures behind a proxy that controls access.
 - **A poll repeats a report's sequence number**, and was dropped with its upload result. It now
   updates the record, but not the rates.
+
+## With 50,000 boxes
+
+The page loads nothing from another host and refreshes every 2 s. It shows up to 20 minutes since the
+replica started, and 30 rounds. With 50,000 emulated boxes it draws in 0.23 s, and lists boxes in 0.31 s more
+(`python -m benchmarks.rounds.dashboard`, the worst of five loads on eight Xeon vCPUs).

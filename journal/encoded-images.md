@@ -61,3 +61,17 @@ A file object that counts reads was rejected on paper: Pillow loops over tables 
 
 Beside 200 valid frames/s, six 720p or 1080p PNG files a second made none late, in three runs each. The first version skipped all compressed text,
 and so served sideways a PNG that `convert-dataset` turned upright.
+
+## Decoding times
+
+On a 2.1 GHz Xeon:
+
+| File | To 96 px | To 224 px |
+| --- | --- | --- |
+| JPEG, 320x180, 14 kB | 1.0 ms | 2.0 ms |
+| JPEG, 640x360, 42 kB | 1.6 ms | 4.0 ms |
+| JPEG, 1280x720, 130 kB | 3.1 ms | 6.1 ms |
+| The same, progressive | 11 ms | 14 ms |
+| JPEG, 1920x1080, 270 kB | 6.4 ms | 8.7 ms |
+| PNG, 1280x720, 1.6 MB | 43 ms | 47 ms |
+| PNG, 3840x2160 | Refused: over 150 ms | Refused |

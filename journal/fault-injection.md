@@ -150,7 +150,7 @@ databases, 60 snapshots, 80 log records, 63 blobs, 36 second records and 17 uplo
 
 After that fix, seeds 6000-6139 broke none of P2 to P5, and 18 of them had 82 late requests in all.
 
-The series in docs/fault-injection.md ran at 483f951, before the [wake-ups in an overload](short-memory.md). The checker reported a
+The series that the manual then gave ran at 483f951, before the [wake-ups in an overload](short-memory.md). The checker reported a
 collapse in nine of its runs. In seven (7042, 7048, 7057, 7133, 7167, 7190, 7197) a box had crashed and restarted within one second, and
 was waiting for the coordinators with no model, as it must. The checker took the answers from before the crash for its return.
 With that corrected, their stored histories show no collapse. The other two are 7173, with 22 s stolen, and 7143, which answered 4 of 6
@@ -207,5 +207,42 @@ A host that stops a vCPU for longer than a box's slack breaks P1. In the 27 runs
 each vCPU. In the native one, only 0.4 s was: throttled boxes resumed from a pause in a surge. Two runs also
 broke the rule against a collapse of throughput, for one window each.
 
-The series in docs/fault-injection.md came after both. Its hosts stole less time (a median of 1.2 s a run), so
+The series that the manual then gave came after both. Its hosts stole less time (a median of 1.2 s a run), so
 its fewer late requests are not all the scheduler's gain. The two `--only` rows were not repeated.
+
+## The series of release 0.3.0
+
+These runs were four at a time on shared 8-vCPU virtual machines, with rounds of 4 s. None broke P2 to P5, lost an admitted request or
+logged a traceback, and the replicas' stores always ended equal. **P1 did not always hold.**
+
+| Options | Seeds | Requests | Commits | Runs with late requests | Late requests | Longest time to a decided round: median, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--damage` | 8000-8071 | 2.3 million | 286 | 2 of 72 | 4 | 4.4 s, 12.3 s |
+| `--device native` | 8072-8095 | 670,000 | 115 | 0 of 24 | 0 | 3.4 s, 7.8 s |
+
+These runs predate the last changes of 0.3.0. Three earlier series of that release had more late requests:
+
+| Options | Seeds | Runs with late requests | Late requests |
+| --- | --- | --- | --- |
+| `--damage` | 7100-7147 | 8 of 48 | 231, all in a stall or by the generator's lag |
+| None | 600-623 | 0 of 24 | 0 |
+| `--device native` | 500-539 | 4 of 40 | 256, none in a stall |
+
+Three of those native runs were late just before a swap, and were not repeated after the loader's priority changed. **Seed 531
+still fails**: throttled boxes that resume from a pause get a tenth of a core, and [refused 92 to 1,486 requests late](bug-late-refusals-after-a-pause.md).
+
+Half of each row of the first table ran with `MIRABEL_WORKER_COUNT=2`, which gives replicas on loopback the gateway processes that a deployment has.
+A host that stops a vCPU for longer than a box's slack breaks P1, and that table's four late requests were in such a stall.
+As root, the benchmark records each core's stalls, and counts the late requests that a stall or the generator's lag explains.
+
+## Trainer isolation
+
+`python benchmarks/trainer_isolation.py` offers six boxes 250 requests/s each while their trainers
+are busy, stopped and dead in turn, three times for 20 s. These are the ranges over the repeats, on
+three vCPUs of an AMD EPYC guest. No request was late or lost.
+
+| Trainer | Device time in training | p50, ms | p99, ms | Refused |
+| --- | --- | --- | --- | --- |
+| busy | 17-19% | 77-84 | 126.9-127.5 | 0.02-0.06% |
+| stopped | 0 | 79-82 | 126.0-127.4 | 0.02-0.04% |
+| dead | 0 | 62-84 | 121.1-127.1 | 0.00-0.20% |

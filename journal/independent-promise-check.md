@@ -506,3 +506,25 @@ The stages at 23b5be8, and the metered `3` and `no-record`, ran on two AMD EPYC 
 withheld 24% to 34% of the requested CPU time and had 605 late replies; the other withheld 2% to 4% and had 33. The
 rest ran on eight of the 32 vCPUs of an Intel Xeon machine, beside other work, and had none. All four long stages
 reported 29 of 29 planted violations, both negative controls broke the required rules, and no node logged a traceback.
+
+## The last series of 0.3.0 and 0.4.0
+
+In one run of all ten stages on each device, half of them with `MIRABEL_WORKER_COUNT=2`, P2 to P5 held, no
+request was lost outside its box's own outage, and every answer matched its model. **638 replies were late**, each during a
+measured stall of a core or of the client that was long enough to explain it. Those runs accepted a stall of any core; the
+check now requires the server's own, so some might fail it. Each stage had eight vCPUs of an AMD EPYC or
+Intel Xeon host. One host withheld 24% to 34% of the CPU time, and had 605 of those replies.
+
+| Options | Answers on time | Late during a measured stall | Late otherwise | Windows under 70% of the peak rate |
+| --- | --- | --- | --- | --- |
+| `--seed 10211` | 1,143,330 | 635 | 0 | 0 |
+| `--seed 10212 --device native` | 1,424,155 | 3 | 0 | 0 |
+
+Seven of those 20 stages ran on the final source of 0.3.0, and the others shortly before it. **An earlier series, with seeds
+9311 to 9313, failed P1**: 12 replies that no stall explains took up to 257 ms, and five windows were under 70% of the peak rate.
+After two fixes, four of its stages were repeated, and had one such reply.
+
+**Those seeds also failed P1 shortly before 0.4.0**, on eight cores of a busy 32-core host. Seed 9311 (stages `3`, `int8` and `scales-int8`) passed one run of three;
+the others had 1 and 3 replies that no stall explains, of up to 159 ms. Seed 9313 (`scales-int8`) passed two of three, and had 11 in the third.
+After [one more fix](bug-runtime-threads-spin.md), five runs of single INT8 stages passed. In one further run of each command,
+9313 passed, and 9311 failed stage `3` with one such reply: 97 ms against a timeout of 83.

@@ -116,3 +116,26 @@ rounding errors or convolve a batch at once. The rewrite stays.
 
 Under `qemu-x86_64 -cpu Haswell`, the test for overflow fires, and with the runtime's remedy the
 features equal those of the VNNI machine exactly. Without the remedy they were 56% off.
+
+## What `auto` chooses, and what it costs
+
+What `auto` chooses for fine-tuned networks at 96 px, on one core of a shared AMD EPYC virtual
+machine with VNNI (`python benchmarks/models/int8_drifts.py`, one run, 2,000 frames for each of the
+synthetic drifts):
+
+| Network | ms per row: float32, INT8 | Layers in INT8 | Points lost: clean | Night, fog, glare | The same, once scales are trained |
+| --- | --- | --- | --- | --- | --- |
+| ResNet-18 | 4.9, 1.3 | 20 of 20 | 0.3 | 0.3, 1.5, 0.1 | -0.2, -0.4, 0.0 |
+| ViT-tiny | 3.7, 2.1 | 49 of 49 | 0.4 | 2.0, 0.5, 0.6 | 0.4, -0.6, 1.3 |
+| ConvNeXt-atto | 2.2, 2.1 | None | | | |
+| EfficientNet-B0 | 2.3, 2.7 | None | | | |
+| MobileNetV3-small | 0.65, 0.73 | None | | | |
+
+ResNet-18 on the same machine. Each figure is the worst of two or three runs.
+
+| What | Measured | Script in `benchmarks/models` |
+| --- | --- | --- |
+| A row in a batch of 8, on one core: PyTorch, ONNX Runtime, INT8 | 8.5, 5.2 and 1.6 ms at 96 px; 28, 25 and 7.3 ms at 224 px | `runtimes.py` |
+| A new version until it is served, in INT8 at 96 px on one core | 0.15 s when idle; 2.4 s at 250 frames/s, with none refused or late | `swaps.py` |
+| The gate on 1,000 frames of 224 px, on four cores | 15.6 s in float32; 5.8 s in INT8 | `gate.py` |
+| That round's end until its commit, in INT8 | 7.0 s, in 0.83 GB of memory | `gate.py` |

@@ -9,7 +9,7 @@ check every 0.5 s. We did not build it.
 Instead the leader is the replica whose member leads etcd, which needs no second election. Alone that
 would stall if the member is healthy and its replica hangs or is still recovering. So each ready
 replica also holds a key with a 2 s lease, and only those can lead. The result is a median of 0.7 s;
-[docs/replicas.md](../docs/replicas.md#measurements) has the figures.
+[Fleet performance](../docs/fleet-performance.md#replicas) has the figures.
 
 Each replica talks only to its own member, which forwards to the etcd leader. A list of endpoints
 would need the client ports open between machines, and helps only a replica whose member is down,

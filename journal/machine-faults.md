@@ -38,7 +38,7 @@ temporary files gone.
 
 **A third run** (16400e4) followed the fixes in [stalls.md](stalls.md) and the coordinator's new
 transport. It was smaller: one machine of 8 boxes, 630 requests/s and 1-vCPU coordinators. Its figures
-are in docs/fault-injection.md. No server stalled in 75 s at 40 and 150 IOPS. The time of each power loss
+were in the manual of that release. No server stalled in 75 s at 40 and 150 IOPS. The time of each power loss
 was now read on the machine beforehand, and no lost request fell outside one. Three of the four late
 answers were one batch, 1.2 s after a restart. Quiet boxes' answers took 25-70 ms at both times
 instead of 12, which suggests a delay common to the machine or the tunnel, but proves neither. The

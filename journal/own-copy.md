@@ -73,7 +73,7 @@ With the first megabyte of every etcd file overwritten on every replica of a fle
 | Paused | 10.8 s | 10.5 s |
 | Stopped, with their replicas | 5.1 s | 8.4 s |
 
-No revocation or version was lost. [docs/replicas.md](../docs/replicas.md#measurements) has the simulation's and the random faults' totals.
+No revocation or version was lost. [The last section](#the-simulation-random-faults-and-an-upgrade) has the simulation's and the random faults' totals.
 
 The simulation finds all 17 planted bugs: 14 within 46 random seeds, and three by written schedules, of which 100 seeds had missed two.
 Two more removals showed nothing, because another rule covers each: the check of a record's index, and the check of the promise in a
@@ -95,3 +95,20 @@ Tests on real processes then found three faults outside the simulated protocol:
   unconfirmed branch. We know of no fault that makes a member which never restarts do that. The simulation forks only in seeds without a lost copy.
 - What a replica knows of its peers' votes is now in memory only. After a restart of all, it can no longer contradict a wrong `trust-disk`.
 - An upgrade pauses the rounds from when a majority has left 0.4.0 until the last replica has.
+
+## The simulation, random faults and an upgrade
+
+Each command is `python -m benchmarks.membership.NAME`.
+
+`simulate_store` runs the protocol in virtual time, with an etcd that forgets, hangs and delivers damaged records.
+In 1,000 seeds each with three and five replicas, none of 111,179 writes was lost, and every replica wrote again
+within 18 s. `--planted-bugs` finds all 17.
+
+`random_faults` kills real replicas, and rolls back, empties, damages and hangs their disks, while clients increment
+a counter. `--partitions` also cuts single links. In 19 seeds on a busy machine, five of them with partitions, none of
+22,116 acknowledged writes was lost or repeated, and writes resumed within 6.0 s.
+
+`rolling_upgrade --old-source DIR` upgrades three TLS replicas and six boxes one by one from the release whose `src`
+is `DIR`, under 120 requests/s, and checks the promises. In one run from 0.4.0, no receipt, commit or admitted request
+was lost, and all replicas were ready 3.2 s after the last one stopped. A box does not serve while it restarts: 127 of
+12,945 requests could not connect.

@@ -1,7 +1,7 @@
 # The comparison of policies for 0.3.0
 
 The output of `benchmarks/policies/evaluate.py`: 2,200 runs on seeds 401 to 405, which nothing had used
-before, and 0.2.0 on the same seeds. [docs/policies.md](../docs/policies.md) has the method. A missed goal is bold.
+before, and 0.2.0 on the same seeds. [The method](#method) is at the end. A missed goal is bold.
 
 ## The goals
 
@@ -402,3 +402,25 @@ c0 is the period of the onset. The task weights gain 1.8 points, against a withd
 | equal_class_mix (20), perceptron, fashion-mnist | `adaptation.enabled=true` | 17.4 | 42.0, 22.6, 18.9 | 17.1 | 43.0, 21.9, 18.2 |
 | moving_class_mix (20), perceptron, synthetic | `adaptation.enabled=true` | 16.4 | 37.1, 22.4, 19.7 | 18.4 | 44.0, 26.2, 22.5 |
 | moving_class_mix (20), perceptron, fashion-mnist | `adaptation.enabled=true` | 16.3 | 39.9, 22.6, 17.5 | 17.7 | 43.1, 23.4, 19.8 |
+
+## Method
+
+A policy's **excess** is its bad-answer rate over the whole run minus `oracle`'s. The **ratio** is the best
+baseline's excess divided by that of `dpp`. For both, every policy commits once a period, so `dpp` runs
+with `early_commits.enabled=false`. All other figures are for its default, which commits early.
+
+The figures are from the [simulator](../src/mirabel/harness/simulation/README.md), with the emulated device, as means over seeds 401 to
+405, on which nothing was tuned. Each cell is synthetic / Fashion-MNIST, in per cent or points. A ratio
+in brackets rests on an excess under 1 point, and is mostly noise.
+
+`dpp` has one setting for the reference perceptron, the [example convnet](../examples/fashion_mnist/convnet.py),
+a [residual net](../benchmarks/policies/residual_net.py) and a [transformer](../benchmarks/policies/transformer.py).
+It was never tuned on the transformer, which is therefore the best guide for a new model. Each baseline
+was [tuned for each model](baseline-tuning.md), and runs without its gate, which suits it better.
+
+```sh
+python benchmarks/policies/evaluate.py --data synthetic fashion-mnist.npz --output-dir evaluation
+```
+
+That takes about 80 core-hours of AMD EPYC virtual machines, and can be sharded.
+[The journal](policy-evaluation.md) has its full tables.

@@ -109,7 +109,7 @@ could then stop the fleet. The evidence is stored in the metadata store, so a re
 
 ## Random faults
 
-The current results are in [docs/replicas.md](../docs/replicas.md#measurements). To check the test
+The current results are in [fleet performance](../docs/fleet-performance.md#replicas). To check the test
 itself, we once made a replica start its member on whatever disk it has, as stock etcd does.
 
 | Fault schedule | First design | With the procedure disabled |

@@ -14,7 +14,7 @@ tuned. The requirements:
 
 The generator was adjusted only against these, with central training as the probe. No federated
 policy had been run on it when it was frozen. `benchmarks/policies/data_properties.py` repeats the
-probe, and docs/datasets.md has its current output.
+probe, and [the data's guide](../src/mirabel/harness/data/README.md#drifts) has its current output.
 
 ## Design
 

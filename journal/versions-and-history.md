@@ -50,3 +50,20 @@ With ResNet-18 and four variants a replica peaked at 1.97 GB. Freeing the runnin
 together with fewer gate passes for the variants, gave 1.66 GB. The close still holds each model's
 base, sum and result at once, 135 MB for each. Finishing one variant at a time would remove most of
 that, and is not built.
+
+## The time to publish
+
+| One replica, with 1,000 frames of gate data | Reference perceptron | ResNet-18 scales, 96 px | 224 px |
+| --- | --- | --- | --- |
+| `gate-data` | 0.04 s | 0.2 s | 1.4 s |
+| `publish --canary` | 0.12 s | 10 s | 43 s |
+| `promote` | 0.08 s | 7.5 s | 31 s |
+| `rollback` | 0.04 s | 0.13 s | 0.13 s |
+| A close that trains one variant | 0.4 s, 2.1 MB | 0.4 s, 117 kB | 0.4 s, 117 kB |
+| A close that trains the stable model and four variants | 0.7 s, 10.6 MB | 4.8 s, 534 kB | 17 s, 534 kB |
+| The replica's peak memory over all of these | 0.13 GB | 1.08 GB | 1.10 GB |
+
+Sizes are what the commit adds to each replica's disk. The longer times are passes over the gate's
+data in float32: one for a close that trains the stable model, and two for `publish` and `promote`.
+From `python -m benchmarks.rounds.publish` on 3 vCPUs of a shared Xeon host, without the command's
+start-up. The column for 96 px is the worse of two runs, and the others are one run.

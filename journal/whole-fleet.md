@@ -1,6 +1,6 @@
 # The whole fleet: 6,000 real boxes
 
-One run of d4db94e. [Fleet performance](../docs/fleet-performance.md) has the method and the figures.
+One run of d4db94e. [The run](#the-run) has the method and the figures.
 
 | Goal | Result |
 | --- | --- |
@@ -68,3 +68,101 @@ It ran on 8e34b1b, with two workers set in the fleet's plan, since the variable 
 A replica's descriptors rose in steps, from 574 to about 900, and its memory with them. We suspect the pools of connections
 between the workers, the replica and its peers: a burst enlarges them, and aiohttp reuses the oldest connection first, so that
 none stays idle long enough to expire. The largest burst would then bound them. That is not confirmed.
+
+## The run
+
+One run, of a release before [gateways](../docs/gateways.md) and cohorts. Each of 48 AMD EPYC machines with 8 vCPUs ran 125 metered boxes and their load, and each replica had such a machine
+to itself. All links, also those between replicas, had TLS, a 60 ms round trip and 1% loss. They were tunnels with packets of
+up to 60 kB. The scenario was `stadium_exit`, cut to 585 s, with one `surge` and one `drift` of the same name for 38 boxes of each machine from 30 s.
+
+```sh
+mirabel init --boxes 6000 --boxes-per-machine 125 --device metered --frozen --second-record-dir DIR \
+    --policy dpp,serving.target_latency_ms=90 ...
+mirabel box CONFIG...    # 125 files on each machine
+```
+
+[`load` and `merge`](../docs/scenarios.md#several-machines) play and check the traffic.
+
+| | Result |
+| --- | --- |
+| All boxes start within 1 s, with no model | All serve after 26 s |
+| Requests | 315 million, up to 564,000/s; 1.6% refused, **174,226 late**, none lost by a running box |
+| Error of the drifted task, by version | 66, 41, 26, 19, 17, 16% |
+| 500 boxes are killed and started while no replica runs | All answer within 5 s of their start |
+| After the traffic, their machines and the replicas lose power | All 500 have the last version loaded 3 s after their start |
+| A replica is replaced by an empty machine | Ready 13 s after it first listens |
+| A replica's peak memory, with its child processes and etcd | 2.2 GB |
+
+| Round | Event | Updates counted | Commit after the round's end |
+| --- | --- | --- | --- |
+| 1 | Shortened by the drift; quiet boxes uploaded too, [which they no longer do](whole-fleet.md) | 5,143 | 20.7 s |
+| 2 | Shortened; only drifted boxes upload | 1,548 | 5.6 s |
+| 3 | The leader loses power during the uploads | 5,996 | 13.3 s |
+| 4 | Its replacement joins | 5,999 | 9.7 s |
+| 5 | | 5,999 | 10.9 s |
+| 6 | Before the uploads all replicas lose power, and two return after 10 s | 5,999 | 5.7 s |
+
+In rounds 2 to 5, every update that a box sent was counted. Within 12 s of each of the first five commits, every box had it.
+**About 3,400 receipts of round 6 were not checked**, since the boxes' logs were copied before it ended. `merge` reported
+P2 as broken, by `not_recovered` alone: the third replica was started 143 s after the traffic, and the checker waits 60 s.
+P5 was not exercised.
+
+`benchmarks/late_requests.py` lists [every late request](whole-fleet-late-requests.csv.xz). One machine had 71% of them.
+
+| Cause | Late requests |
+| --- | --- |
+| Any vCPU of the machine, not necessarily the server's, was stalled for at least as long as the request was late | 164,007 |
+| Otherwise, the generator sent it that much too late | 10,002 |
+| Neither | 217 |
+
+## The emulated runs of that time
+
+Commands are `python -m benchmarks.rounds.NAME`. Real replicas share one machine and one disk, and a generator on other
+cores runs the boxes' own client over loopback. Each round's manifest is checked against the receipts, and its model against
+the expected sum. Updates are 2 MB unless compressed.
+
+`versus_flower --rounds 3` alternates rounds of 1,000 boxes, with 10 Xeon vCPUs for the servers and 6 for the clients.
+
+| System | A round: median (worst) | Against Flower | Memory of all servers |
+| --- | --- | --- | --- |
+| Flower 1.42.0 `start_server`, no TLS, nothing durable | 10.2 s (10.8) | | 11.3 GB |
+| Mirabel, fsynced on two replicas of three | 4.5 s (5.5) | 2.3x | 2.8 GB |
+| The same with TLS | 5.5 s (6.7) | 1.9x | 3.2 GB |
+
+Each of these is one run.
+
+| Command | Replicas' vCPUs | Counted | Time |
+| --- | --- | --- | --- |
+| `flood --boxes 6000 --tls`: all at once | 20 EPYC | All | 24.5 s, which is 2.6 times the `roofline`, here the disk's |
+| `power_cut --workers 2`: all replicas are down for 10 s during the uploads | 4 EPYC | All; **4,977** on a slower machine | Commit 19 s late; 32 s |
+| `history`: a start with 90 days of manifests (3.0 GB) | 8 EPYC | | 0.74 s |
+
+When the leader dies while 1,000 real boxes at peak traffic upload 2 MB each, [on the replicas' own machine](../docs/performance.md#many-boxes-on-one-machine),
+0.3.0 counted all 1,000 updates in three runs, after 10-17 s. **In one run of a later release, on a saturated host, that round counted none.** With the directories in memory, two such rounds counted 996 and 1,000.
+[Publishing](../docs/publishing.md) has the times of `publish`.
+
+## An hour with 200 boxes
+
+```sh
+MIRABEL_WORKER_COUNT=2 python benchmarks/resource_growth.py --boxes 200 --rounds 228 --period-s 20 \
+    --drift-interval 12 --tls --second-record &
+python benchmarks/faulty_clients.py results/growth/cluster --seconds 4400  # once the fleet is ready
+```
+
+One run of 76 minutes on 8 EPYC vCPUs created 48 variants. Beside it, 132,000 connections sent bad requests or vanished.
+P1 to P5 held, and none of 35 million requests was late. Each cell is a median.
+
+| Rounds | 1-30 | 31-60 | 61-90 | 91-120 | 121-150 | 151-180 | 181-200 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Box: memory (PSS), MB | 54 | 60 | 63 | 63 | 65 | 66 | 67 |
+| Box: descriptors | 91 | 91 | 92 | 92 | 91 | 88 | 87 |
+| Replica: memory (PSS), MB | 261 | 288 | 278 | 301 | 313 | 324 | 306 |
+| Replica: descriptors | 630 | 675 | 686 | 678 | 655 | 628 | 626 |
+
+Descriptors level off, and a replica's memory stays near 310 MB. **A box's memory was still rising.** Its server remembers a million
+request ids, which take 13 MiB and 14 hours to fill at 20 a second. With nine boxes and rounds of 2 s, a box stayed at 71 to 73 MB
+from round 400 to round 660.
+
+**The surges saturated these eight cores.** Only 200 of the 228 rounds were decided, and the slowest commit took 62 s.
+In two paired runs of 14 rounds, 937 and 1,521 updates counted, against 1,758 and 2,314 with 0.3.0.
+In the second pair the boxes' servers took 20% more CPU time than those of 0.3.0.

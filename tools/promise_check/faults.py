@@ -306,7 +306,7 @@ class FaultSchedule:
         await self._cluster.run_command("rollback", version)
 
     async def _restore_backup(self) -> None:
-        """Follow docs/runbook.md, while the boxes serve versions that the backup lacks."""
+        """Follow docs/recovery.md, while the boxes serve versions that the backup lacks."""
         cluster, client = self._cluster, self._client
         path = cluster.directory / f"backup-{client.version}.zip"
         await self.freeze_and_export()

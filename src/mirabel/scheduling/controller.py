@@ -7,7 +7,7 @@ share granted, p, drains it:
     p = argmin V * KL(p || uniform) - Q . p = softmax(Q / V)
     dQ/dt = a - p
 
-Reports only determine a, so their staleness is outside the feedback loop. docs/controller.md has
+Reports only determine a, so their staleness is outside the feedback loop. README.md has
 the derivation.
 """
 

@@ -31,7 +31,7 @@ class TransferredBytes(msgspec.Struct, frozen=True):
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
-    """docs/results.md defines each field."""
+    """The README.md of this package defines each field."""
 
     format_version: int = FORMAT_VERSION
     scenario: str

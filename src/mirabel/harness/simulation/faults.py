@@ -1,4 +1,4 @@
-"""What a scenario's faults mean in virtual time. docs/simulator.md lists the simplifications."""
+"""What a scenario's faults mean in virtual time. README.md lists the simplifications."""
 
 import itertools
 import math
