@@ -66,6 +66,7 @@ which closed its connection, and that the peer then fetched it through its own e
 
 The last three rows include spool writes with half as many system calls, which were not measured apart. A queue was the wrong signal, since a steady flow that the replicas keep up with also counts as one.
 The price is paid if the closer dies late in a flood: its successor fetches a third of the updates. With a kill 0.7 s before the end, the commit came after 3.7 s, against 4.2 s before.
+At first both survivors fetched each other's updates. Now only the one that will close does: with a kill at the end, on an overloaded host, 6.6 and 6.5 s against 7.7 and 11.2 s.
 Two copies, a download and their TLS cost about 18 ms by the roofline, so three times Flower, on ten cores, needs a path with almost no Python in it. Larger TLS buffers would save under a tenth, at a cost in memory for every connection.
 
 ### A flood of real boxes

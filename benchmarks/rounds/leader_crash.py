@@ -61,12 +61,15 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--round-period", type=float, default=12.0)
     parser.add_argument("--cases", type=int, default=len(CASES), help="run only the first ones")
+    parser.add_argument("--first-case", type=int, default=0)
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     random = Random(options.seed)
     failure_count = 0
-    for replica_count, killed_count, phase, fault in CASES[: options.cases] * options.repeats:
+    for replica_count, killed_count, phase, fault in (
+        CASES[options.first_case : options.cases] * options.repeats
+    ):
         figures = measure_crash(options, replica_count, killed_count, phase, fault, random)
         passed = (
             figures["counted"] == figures["sent"]

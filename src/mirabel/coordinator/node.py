@@ -31,6 +31,7 @@ from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
 from mirabel.coordinator.replication.health import (
+    HELD_FRACTION_MIN,
     PAUSE_DURATION_MAX_S,
     Heartbeats,
     accepts_uploads,
@@ -227,7 +228,8 @@ class Node:
         now = asyncio.get_running_loop().time()
         if self.ingest.reserved_bytes > FLOOD_BYTES_MIN:
             self._flooded_at = now
-        is_flooded = now < self._flooded_at + FLOOD_LINGER_S
+        is_overdue = self.replica.view.get_remaining_s() < 0
+        is_flooded = is_overdue or now < self._flooded_at + FLOOD_LINGER_S
         is_large = entry.size >= FLOOD_UPDATE_BYTES_MIN
         return self._flood_closer_id if is_flooded and is_large else None
 
@@ -415,9 +417,10 @@ class Node:
 
     def _update_health(self) -> None:
         heartbeats = self.collect_heartbeats()
-        self._observe_failures()
-        # In a flood, the counts of held updates are too stale to compare.
-        self._flood_closer_id = select_closer(heartbeats, self.leader_id, held_fraction_min=0)
+        # As a flood begins, the counts of held updates are too stale to compare.
+        has_failure = len(self._observe_failures()) < len(heartbeats)
+        fraction = HELD_FRACTION_MIN if has_failure else 0.0
+        self._flood_closer_id = select_closer(heartbeats, self.leader_id, fraction)
         reason = find_blocked_reason(heartbeats, self.config.id)
         if reason and not self._blocked_reason and not self.replica.waiting_reason:
             logger.warning("rounds_blocked", extra={"reason": reason})
