@@ -248,14 +248,15 @@ class FrameClient:
         self.session.initiate_connection()
         self.session.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: window_bytes})
 
-    def send_call(self, omitted_bytes=0):
+    def send_call(self, omitted_bytes=0, method="ModelInfer"):
         stream_id = self.session.get_next_available_stream_id()
-        path = "/inference.GRPCInferenceService/ModelInfer"
+        path = f"/inference.GRPCInferenceService/{method}"
         headers = {":method": "POST", ":scheme": "http", ":authority": "box", ":path": path}
         self.session.send_headers(stream_id, list(headers.items()))
         message = create_message(create_images(1)).SerializeToString()
         data = b"\0" + len(message).to_bytes(4) + message[: len(message) - omitted_bytes]
-        self.session.send_data(stream_id, data, end_stream=not omitted_bytes)
+        is_complete = method == "ModelInfer" and not omitted_bytes
+        self.session.send_data(stream_id, data, end_stream=is_complete)
         return stream_id
 
     def read_event(self, event_type):
@@ -297,6 +298,33 @@ def test_unread_response_and_incomplete_request_time_out(tmp_path):
         server.serve_model(2)
         client.send_call(omitted_bytes=1)
         assert (b"grpc-status", b"4") in client.read_event(events.ResponseReceived).headers
+
+
+def test_unread_responses_of_one_stream_are_limited(tmp_path):
+    settings = {"buffered_bytes_max": 1 << 16, "transfer_timeout_s": 600}
+    with (
+        run_server_process(tmp_path, grpc=True, **settings) as server,
+        contextlib.closing(FrameClient(server.port, window_bytes=0)) as client,
+    ):
+        stream_id = client.send_call(method="ModelStreamInfer")
+        client.read_event(events.ResponseReceived)
+        message = create_message(create_images(1), id="x" * 8000).SerializeToString()
+        for _ in range(30):  # each error quotes the id
+            client.session.send_data(stream_id, b"\0" + len(message).to_bytes(4) + message)
+            client.session.ping(bytes(8))
+            client.read_event(events.PingAckReceived)
+            if not client.session.open_outbound_streams:
+                break
+        assert not client.session.open_outbound_streams
+
+
+@pytest.mark.parametrize("prefix", [b"", b"\x32\x80\x80\x80\x02"], ids=["flat", "nested"])
+def test_message_with_millions_of_entries_is_refused_before_it_is_parsed(server, prefix):
+    """The entries are outputs, or the parameters of one output."""
+    message = prefix + (b"\x12\0" if prefix else b"\x32\0") * (1 << 21) + b"\xff"
+    with grpc.insecure_channel(f"127.0.0.1:{server.port}") as channel:
+        future = channel.unary_unary("/inference.GRPCInferenceService/ModelInfer").future(message)
+        assert future.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
 
 
 def test_versions_never_decrease_on_a_stream_that_a_drain_ends(tmp_path):

@@ -4,11 +4,15 @@ They have a descriptor pool of their own, since tritonclient and kserve each reg
 in the default pool. Unlike protoc's output, this table is not tied to one release of protobuf.
 """
 
+from collections.abc import Iterator
 from typing import Any
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+from google.protobuf.message import DecodeError
 
 _Field = descriptor_pb2.FieldDescriptorProto
+_VARINT, _LENGTH_DELIMITED, _FIXED_BYTES = 0, 2, {1: 8, 5: 4}  # wire types
+_INTEGER_TYPES = (_Field.TYPE_INT32, _Field.TYPE_INT64, _Field.TYPE_UINT32)
 _NAME_AND_VERSION = "string name 1, string version 2"
 _TENSOR = "string name 1, string datatype 2, repeated int64 shape 3"
 _INFERENCE = "string model_name 1, string model_version 2, string id 3, map Parameter parameters 4"
@@ -86,6 +90,39 @@ def _create_message_types() -> dict[str, Any]:
             message.oneof_decl.add(name="value")
         _add_fields(message, declarations)
     return message_factory.GetMessages([file], descriptor_pool.DescriptorPool())
+
+
+def scan_fields(descriptor: Any, content: memoryview) -> Iterator[int]:
+    """Yield the bytes of packed integers in each field, nested ones too. Raise `DecodeError`."""
+    end = 0
+    while end < len(content):
+        tag, end = _read_varint(content, end)
+        (number, wire_type), packed_bytes = divmod(tag, 8), 0
+        if wire_type == _VARINT:
+            _, end = _read_varint(content, end)
+        elif wire_type == _LENGTH_DELIMITED:
+            byte_count, start = _read_varint(content, end)
+            end = start + byte_count
+            field = descriptor.fields_by_number.get(number) if number < 1 << 29 else None
+            if field and field.message_type:
+                yield from scan_fields(field.message_type, content[start:end])
+            elif field and field.type in _INTEGER_TYPES:
+                packed_bytes = len(content[start:end])
+        elif wire_type in _FIXED_BYTES:
+            end += _FIXED_BYTES[wire_type]
+        else:
+            raise DecodeError(f"unknown wire type {wire_type}")
+        yield packed_bytes
+
+
+def _read_varint(content: memoryview, start: int) -> tuple[int, int]:
+    """Return its value and its end."""
+    value = 0
+    for index, byte in enumerate(content[start : start + 10]):
+        value |= (byte & 0x7F) << 7 * index
+        if byte < 0x80:
+            return value, start + index + 1
+    raise DecodeError("invalid varint")
 
 
 MESSAGE_TYPES = _create_message_types()

@@ -89,6 +89,9 @@ class Stream:
         """Send the response for the HTTP `reply`. The engine calls this, so it must not raise."""
         if self._is_removed:
             return
+        if len(self._output) > self._pool.settings.buffered_bytes_max:
+            self.close()  # the pool's limit spares the last blocked stream
+            return
         self.pending_count -= 1
         try:
             try:

@@ -11,7 +11,7 @@ import msgspec
 from google.protobuf.json_format import ParseDict
 from google.protobuf.message import DecodeError
 
-from mirabel.box.serving.grpc.messages import MESSAGE_TYPES
+from mirabel.box.serving.grpc.messages import MESSAGE_TYPES, scan_fields
 from mirabel.box.serving.http import Body, HttpError
 from mirabel.box.serving.jobs import Steps
 
@@ -34,20 +34,35 @@ _INFERENCE_METHODS = ("ModelInfer", STREAMING_METHOD)
 _PARAMETER_FIELDS = {bool: "bool_param", int: "int64_param", float: "double_param"}
 _NAME_LENGTH_MAX = 256  # no task or version is longer, so a truncated one is unknown too
 _ENTRY_COUNT_MAX = 1024
-_STEP_ELEMENT_COUNT = 8192
-_STEP_BYTES = 1 << 20
+_FIELD_COUNT_MAX = 8 * _ENTRY_COUNT_MAX  # an output with a parameter has six
+_UNSCANNED_BYTES_MAX = 1 << 16
+_STEP_ELEMENT_COUNT, _STEP_FIELD_COUNT = 8192, 256
+_BYTE_S, _PACKED_BYTE_S, _STEP_S = 1e-9, 1.2e-8, 0.001
 _JSON_LENGTH_HEADER = b"Inference-Header-Content-Length: "
 _encode_json, _decode_json = msgspec.json.Encoder().encode, msgspec.json.Decoder().decode
 
 
 def parse_message(method: str, content: Body) -> Steps[Any]:
-    if len(content) > _STEP_BYTES:
-        yield len(content) * 1e-9
     name = "ModelInferRequest" if method == STREAMING_METHOD else f"{method}Request"
     try:
+        if len(content) > _UNSCANNED_BYTES_MAX:
+            yield from _wait_for_parsing_time(name, memoryview(content))
         return MESSAGE_TYPES[name].FromString(memoryview(content))
     except DecodeError:
         raise HttpError(400, f"the message is not a valid {name}") from None
+
+
+def _wait_for_parsing_time(name: str, content: memoryview) -> Steps[None]:
+    """Parsing cannot be interrupted, and millions of fields or integers take 0.1 to 0.2 s."""
+    duration_s = _BYTE_S * len(content)
+    for count, packed_bytes in enumerate(scan_fields(MESSAGE_TYPES[name].DESCRIPTOR, content), 1):
+        duration_s += _PACKED_BYTE_S * packed_bytes
+        if count > _FIELD_COUNT_MAX:
+            raise _create_count_error()
+        if count % _STEP_FIELD_COUNT == 0:
+            yield 0.0
+    if duration_s > _STEP_S:
+        yield duration_s
 
 
 def translate_request(method: str, request: Any) -> Steps[tuple[bytes, bytes]]:
@@ -84,8 +99,7 @@ def _encode_inference(request: Any) -> Steps[tuple[bytes, bytes]]:
     entry_count = len(source.shape) + len(request.parameters) + len(request.outputs)
     entry_count += len(source.contents.bytes_contents)
     if entry_count > _ENTRY_COUNT_MAX:
-        entries = "dimensions, parameters, outputs and files"
-        raise HttpError(413, f"the request has over {_ENTRY_COUNT_MAX} {entries}")
+        raise _create_count_error()
     tensor = {"name": source.name, "datatype": source.datatype, "shape": source.shape[:]}
     if raw_inputs:
         binary = raw_inputs[0]
@@ -104,6 +118,11 @@ def _encode_inference(request: Any) -> Steps[tuple[bytes, bytes]]:
     if request.outputs:
         document["outputs"] = [_convert_output(output) for output in request.outputs]
     return _encode_json(document), binary
+
+
+def _create_count_error() -> HttpError:
+    entries = "dimensions, parameters, outputs and files"
+    return HttpError(413, f"the request has over {_ENTRY_COUNT_MAX} {entries}")
 
 
 def _encode_numbers(values: Any) -> Steps[msgspec.Raw]:
