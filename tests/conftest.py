@@ -8,6 +8,8 @@ for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
 # No test trusts a public authority, and aiohttp parses them on import, for 60 ms in each process.
 os.environ["SSL_CERT_FILE"] = os.devnull
+# Tests fork servers, which never use grpcio. Its fork handlers deadlock in about one fork of 100.
+os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
 
 
 def pytest_collection_finish():
