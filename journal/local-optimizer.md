@@ -210,3 +210,13 @@ The goal of 2.5 is missed, and the residual net is worse on `storm`. We did not 
 the loop overstates the gain in a surge. Two losses are known. A box that serves two models has a
 quarter fewer steps. And the average's class offsets are wrong: refitting them on drifted data, which
 the coordinators do not have, would gain about 1 point in a surge and up to 6 on quiet boxes.
+
+## The measured price
+
+| Over SGD, 8 rows | Perceptron: time | charged | Convnet: time | charged |
+| --- | --- | --- | --- | --- |
+| `dpp` | +32% to +36% | +43% | +3% to +14% | +11% |
+| Adam | +128% to +135% | +50% | +4% to +13% | +6% |
+
+These are three runs of `benchmarks/training/step_cost.py` on one core of a shared Intel Xeon, where an
+SGD step takes 1.2 ms and 4.2 ms.

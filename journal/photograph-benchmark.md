@@ -226,3 +226,43 @@ Both were offered 563,650 frames. One pair cannot separate the releases from the
 | --- | --- | --- | --- | --- | --- | --- |
 | 0.4.0 | 33.4% | 490 | 2 | 0 | 20.6 s | 370 |
 | 0.3.0 | 32.3% | 601 | 0 | 0 | 19.9 s | 390 |
+
+## Drifts without a surge
+
+```sh
+python benchmarks/policies/on_photographs.py photographs.npz v1.safetensors --output-dir results/variants
+```
+
+This simulates, with the unaugmented model, six [scenarios](../docs/scenarios.md) at 20 frames/s, with 8 to 14 boxes, seeds 401 to 405 and the drift `night`, which was tuned on.
+It takes about 7 core-hours. A loss is a group's error over that of version 1, in points, and in brackets in the worst round of any seed.
+
+| Case | Result |
+| --- | --- |
+| Undrifted boxes lose, also beside a mislabelling box | At most 0.14 (1.1) |
+| One camera of three drifts, and the other two lose | 0.6 (4.0) |
+| In the round after a drift ends, its boxes lose | At most 1.0 |
+| It returns, and nine boxes in ten are on their variant within | 4 s |
+| Booting into a drift, against meeting it later | 0.8 better after four minutes |
+| A day with moving class mixes and 10% wrong labels loses | 0.16 (1.0); no box leaves the stable model |
+
+## The arguments of other cases
+
+These go with `python -m benchmarks.photographs.run`.
+
+| Case | Arguments of `run` |
+| --- | --- |
+| The ordinary stack | `mosec-fp32` or `mosec-int8` in place of `mirabel` |
+| No early commits | `--init-option=--policy=dpp,early_commits.enabled=false` |
+| Release 0.2.0 | `--checkout DIRECTORY`, a checkout of that release |
+| No labels | `--label-fraction 0` |
+| JPEG | `--jpeg` |
+| Overload | `--rate 1400 --duration 330` |
+| Booting into night; night ends and returns | `--scenario benchmarks/photographs/boot_into_night.toml`, or `returning_night.toml` |
+
+The benchmark deploys with `init`, `coordinator` and `box`, and sends with `load`. For a report with the
+promise checks, use the bundled scenario:
+
+```sh
+PYTHONPATH=examples/resnet18 mirabel run photographs --device native --dataset photographs.npz \
+    --model resnet18:create_backbone --weights v1.safetensors --output-dir results/night
+```

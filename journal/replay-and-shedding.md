@@ -100,7 +100,7 @@ A stall counts if it is on any core, and it may be the kernel's limit on real-ti
 
 ## Whole scenarios on eight vCPUs
 
-**None of the [six runs](../docs/performance.md#whole-scenarios) was free of late requests.** One host withheld 29% of the time. In four other runs nearly all came in bursts
+**None of the [six runs](serving-figures-0.5.0.md#whole-scenarios) was free of late requests.** One host withheld 29% of the time. In four other runs nearly all came in bursts
 120 s apart: at 44, 164, 284 and 404 s in one run, and at 173, 293 and 413 s in another. The phase differed between machines that had started together, and
 early commits did not move it, so we take it for a periodic task of the host. 0.2.0 was not run beside these. In two alternating pairs of 90 s on such a machine,
 before the fix above, it had fewer late requests: 153 and 53, against 366 and 218. Its margin grew in such a burst, and ours does not. These machines force OpenBLAS's AVX2

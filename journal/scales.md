@@ -142,3 +142,22 @@ night, rain, fog and blur, one run each:
 With the same constant, at 67 s on night and rain, MobileNetV3 gained 1.3 points and ConvNeXt 0.7.
 ViT-tiny lost 0.3: the limit of filters ends within its first block. Each moves 16 to 21 kB more a round.
 A server rate of 1.5 lost 0.5 to 3.7 points.
+
+## Five architectures
+
+[compare.sh](../benchmarks/scales/compare.sh) trains four boxes for two rounds of 8 s of CPU time, on
+one core of an AMD EPYC, with 5% of a surge labelled. The table has the percentage of wrong answers, as
+the mean of three synthetic drifts on which nothing was tuned. `fedavg-adam` is tuned for each row.
+It is for scales without the low-rank change, which [gains up to 1.3 points](scales.md#low-rank-changes-to-the-first-kernels) and adds 16 to 21 kB.
+
+| Model | Version 1 | Clean | Drifted | Scales | `fedavg-adam` | kB a round | `fedavg-adam` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ResNet-18 | fine-tuned | 15.1 | 60.7 | 30.2 | 32.6 | 35 | 8,200 |
+| MobileNetV3 | fine-tuned | 21.8 | 64.7 | 36.5 | 36.0 | 63 | 1,200 |
+| | ImageNet | 59.2 | 74.4 | 60.2 | 59.8 | | |
+| ViT-tiny | fine-tuned | 19.3 | 59.0 | 37.6 | 36.3 | 109 | 4,000 |
+| | ImageNet | 65.7 | 78.8 | 70.0 | 66.8 | | |
+| ConvNeXt-atto | fine-tuned | 10.6 | 53.8 | 22.9 | 23.8 | 66 | 2,500 |
+| | ImageNet | 53.4 | 75.5 | 54.2 | 57.1 | | |
+| EfficientNet-B0 | fine-tuned | 13.0 | 63.5 | 28.5 | 30.4 | 160 | 3,000 |
+| | ImageNet | 57.9 | 76.1 | 59.1 | 59.1 | | |

@@ -109,3 +109,16 @@ The limit gives back part of the gain where the delay exceeds the overhead of 5.
 a new box had 2,730 late requests at first, 29 with 360962b and 417 now. The native device was not timed again with the limit.
 
 A warm box whose batches suddenly end 5 ms late can still be late, because it has admitted the chain before it sees the first gap.
+
+## Lazy against greedy batching
+
+| Offered, requests/s | Refused: lazy, greedy | Median latency: lazy, greedy | Leftover units/s: lazy, greedy |
+| --- | --- | --- | --- |
+| 20 | 0, 0 | 9 ms, 9 ms | 291, 291 |
+| 262 | 0.04%, 0.01% | 81 ms, 40 ms | **53**, 1 |
+| 292 | 0.65%, 0.58% | 62 ms, 59 ms | 3, 0 |
+| 262, in clumps of 3 | 1.21%, 1.20% | 51 ms, 50 ms | 23, 22 |
+| 462, in clumps of 3 | 31.5%, 31.4% | 94 ms, 94 ms | 0, 0 |
+
+These are 600 s of virtual time at 350 units/s with no drift, from `python -m benchmarks.serving.scheduler`.
+The lightest task, at 4 requests/s, had no refusal in any row.

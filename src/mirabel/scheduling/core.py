@@ -1,4 +1,4 @@
-"""Admission and batching for one device. docs/scheduling.md states the principles.
+"""Admission and batching for one device. README.md states the principles.
 
 The core has no socket, clock or device: time is passed in, and effects are returned. The server,
 the simulator and the tests all run this loop around it:
