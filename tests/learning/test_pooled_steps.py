@@ -3,7 +3,12 @@
 import numpy as np
 import pytest
 
-from mirabel.learning.exchange.updates import decode_update, replace_record, scale_update
+from mirabel.learning.exchange.updates import (
+    decode_update,
+    inspect_update,
+    replace_record,
+    scale_update,
+)
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model import scales
 from tests.support.alignment import ALARM, FOG, ON_VARIANT, Fleet, create_frames
@@ -122,3 +127,25 @@ def test_short_pooled_steps_limit_a_long_step_that_they_make_public():
     own = fleet.model.view_parameters(decode_update(fleet.model, updates["0"])[1])[scales.GAIN]
     step = fleet.base.weights[2][scales.GAIN]
     assert own @ step < 0.95 * np.linalg.norm(own) * np.linalg.norm(step)
+
+
+@pytest.mark.parametrize(
+    ("batch_count", "interval_s", "expected"), [(1, 0, "fit"), (4, 20, "fit"), (4, 2, "labels")]
+)
+def test_only_a_stream_of_labels_replaces_a_variants_statistics_early(
+    batch_count, interval_s, expected
+):
+    fleet, data = create_fleet(3), create_tinted_frames(72, 1)
+    learner = fleet.learners[0]
+    learner.start_round(fleet.base.weights[1], fleet.base.version, 1)
+    learner.set_focus(ON_VARIANT)
+    for index, rows in enumerate(np.array_split(np.arange(72), batch_count)):
+        now_s = 1.0 + index * interval_s
+        learner.add_examples(list_examples(data.select_rows(rows)), now_s)
+    learner.run_step(step := learner.plan_step(now_s))
+    summary = inspect_update(fleet.model, learner.build_update())
+    assert (step.kind, summary.statistics_norm == 0) == (expected, expected == "fit")
+    snapshot = learner.get_progress().parameters
+    base = fleet.model.flatten_parameters(fleet.base.weights[1])
+    delta = decode_update(fleet.model, learner.build_update())[1]
+    assert np.linalg.norm(snapshot - base - delta) < 0.2 * np.linalg.norm(delta)

@@ -39,6 +39,8 @@ _DRIFT_PRIORITY = 3.0
 _DRIFT_EXAMPLE_COUNT = 40
 # In a drift of the inputs, fewer labelled frames give worse statistics than alignment does.
 _STATISTICS_FRAME_COUNT_MIN = 384
+# This many within this time show a stream of labels, which soon corrects the first statistics.
+_STREAM_FRAME_COUNT_MIN, _STREAM_WINDOW_S = 64, 15.0
 # With no alignment, so few help only a model that errs this often; the alarm may be false.
 _STATISTICS_ERROR_RATE_MIN = 0.4
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
@@ -289,9 +291,7 @@ class LocalLearner:
             return None
         frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
         has_new_drift = self._is_alarmed and (frame_count == 0 or self.is_founding)
-        if frame_count >= _STATISTICS_FRAME_COUNT_MIN or (
-            aligner.has_labelled_base and not has_new_drift
-        ):
+        if self._has_many_frames(now_s) or (aligner.has_labelled_base and not has_new_drift):
             return None
         self._apply_estimate(state, aligner)  # of earlier rounds
         if (frames := aligner.plan_pass()) is None:
@@ -403,13 +403,20 @@ class LocalLearner:
         """Whether the labelled frames would give worse statistics than the base or alignment."""
         if state.has_batch_statistics:
             return False
-        frame_count_min = self._settings.scales.batch_size // 2
         counts, wrong_counts = self.labels.count_by_task(len(self.labels))
         is_mostly_right = sum(wrong_counts) < _STATISTICS_ERROR_RATE_MIN * sum(counts)
         has_drift = self.is_late or self._drifted_cameras
         if has_drift and (state.estimate or not self._is_stable or is_mostly_right):
-            frame_count_min = _STATISTICS_FRAME_COUNT_MIN
-        return self._store.count_frames(self._store.find_recent_slots(now_s)) < frame_count_min
+            return not self._has_many_frames(now_s)
+        frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
+        return frame_count < self._settings.scales.batch_size // 2
+
+    def _has_many_frames(self, now_s: float) -> bool:
+        store = self._store
+        return (
+            store.count_frames(store.find_recent_slots(now_s)) >= _STATISTICS_FRAME_COUNT_MIN
+            or store.count_streamed_frames(now_s - _STREAM_WINDOW_S) >= _STREAM_FRAME_COUNT_MIN
+        )
 
     def _plan_pooled_step(self, state: _Round, now_s: float) -> Step | None:
         """Fit the recent frames if they fill a batch. Otherwise each label is in one step."""

@@ -187,6 +187,11 @@ class ExampleStore:
     def count_frames(self, slots: Array) -> int:
         return len(np.unique(self._frame_keys[slots]))
 
+    def count_streamed_frames(self, start_s: float) -> int:
+        """Count the frames since `start_s`, unless their labels came in one or two batches."""
+        slots = np.flatnonzero(self._times_s[: self._ring_capacity] > start_s)
+        return self.count_frames(slots) if len(np.unique(self._times_s[slots])) > 2 else 0
+
     def draw_frames(
         self,
         recent_slots: Array,
