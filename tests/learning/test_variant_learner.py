@@ -63,7 +63,7 @@ def test_starved_box_trains_on_each_label_although_its_store_cannot_hold_them(st
         if version == 1:
             learner.add_examples(examples, 0.0)
         learner.set_focus(TrainingFocus(earlier_variants=(0,)))
-        learner.restore_labels(lambda _: log, lambda: 0, now_s := 1000.0 * version)
+        learner.restore_labels(lambda _: log, now_s := 1000.0 * version)
         for _ in range(step_count_max if version == 1 else 1000):
             if step := learner.plan_step(now_s):
                 learner.run_step(step)

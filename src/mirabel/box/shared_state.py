@@ -40,6 +40,8 @@ SWAP_COUNT_MAX = 32
 LABEL_FLUSH_COUNT_MAX = 128
 LABEL_ID_WARNING_S = 86_400
 
+Process = Literal["server", "trainer", "agent"]
+_PROCESSES: tuple[Process, ...] = ("server", "trainer", "agent")
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
@@ -193,8 +195,8 @@ class SharedState:
         self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
-        # By the limit. The server writes the first, and the agent the second.
-        self.dropped_label_counts = {key: _allocate_counters(1) for key in ("disk", "count")}
+        self._dropped_label_counts = _allocate_counters(len(_PROCESSES))
+        self.trainer_log_position = _allocate_counters(1)  # the trainer has read the log up to it
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
@@ -362,11 +364,17 @@ class SharedState:
             content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
-    def record_dropped_labels(self, limit: Literal["disk", "count"], label_count: int) -> None:
+    def record_dropped_labels(self, process: Process, label_count: int) -> None:
         """Count and log labels that no update has trained on, and now none will."""
         if label_count:
-            self.dropped_label_counts[limit][0] += label_count
+            self._dropped_label_counts[_PROCESSES.index(process)] += label_count
+            limit = "count" if process == "agent" else "disk"
             logger.warning("labels_dropped", extra={"limit": limit, "label_count": label_count})
+
+    def count_dropped_labels(self) -> dict[str, int]:
+        """Return their number by the limit."""
+        server_count, trainer_count, agent_count = self._dropped_label_counts
+        return {"disk": server_count + trainer_count, "count": agent_count}
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""

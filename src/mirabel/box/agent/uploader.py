@@ -229,5 +229,5 @@ class Uploader:
         previous = self.machine.used_labels
         self.perform_effects(self.machine.accept_status(upload, status))
         if (used := self.machine.used_labels) != previous:
-            self._context.shared_state.record_dropped_labels("count", used.dropped_count)
+            self._context.shared_state.record_dropped_labels("agent", used.dropped_count)
         self._on_job_change()

@@ -58,7 +58,7 @@ def generate_metrics(
         yield _format_header(name, description)
         yield _format_samples(name, "task", zip(task_names, counts, strict=False))
     switches = dict(zip(SWITCH_REASONS, state.switch_counts, strict=True))
-    dropped = {limit: count[0] for limit, count in state.dropped_label_counts.items()}
+    dropped = state.count_dropped_labels()
     for name, description, label, values in (
         ("dropped_labels_total", "Accepted labels dropped before training.", "limit", dropped),
         ("refused_requests_total", "Requests refused at admission.", "reason", counters.refusals),

@@ -107,11 +107,14 @@ class LabelLogWriter:
         segment_number_min: int = 1,
         read_used_labels: Callable[[], UsedLabels] | None = None,
         record_dropped_labels: Callable[[int], None] | None = None,
+        get_read_position: Callable[[], int] = lambda: 0,
     ) -> None:
         """Readers skip the segments below `segment_number_min`, even if those were deleted.
 
-        Segments with unused labels are evicted last. `record_dropped_labels` gets their number.
+        Segments with unused labels are evicted last. `record_dropped_labels` gets their number,
+        except for those up to `get_read_position`, which the trainer accounts for.
         """
+        self._get_read_position = get_read_position
         self._read_used_labels = read_used_labels or (lambda: UsedLabels((1 << 63) - 1))
         self._record_dropped_labels = record_dropped_labels or (lambda _: None)
         self._directory = _get_directory(data_dir)
@@ -232,13 +235,16 @@ class LabelLogWriter:
             if total_bytes <= self._bytes_max and len(sizes) < SEGMENT_COUNT_MAX:
                 return
             number, end = int(path.name), LogPosition(int(path.name), sizes.pop(path))
-            if pack_position(end) > used.position:
+            read_position = self._get_read_position()
+            start = max(used.position, read_position)
+            label_count = counts[number] * (pack_position(end) > read_position)
+            if pack_position(end) > start:
                 reader = LabelLogReader(self._directory.parent, number)
                 for record in reader.read_records(end):
-                    later_count = max(pack_position(reader.position) - used.position, 0)
-                    counts[number] += min(len(record.examples), later_count)
+                    later_count = max(pack_position(reader.position) - start, 0)
+                    label_count += min(len(record.examples), later_count)
             remove_obsolete_file(path)
-            self._record_dropped_labels(counts[number])
+            self._record_dropped_labels(label_count)
 
 
 class LabelLogReader:

@@ -100,13 +100,12 @@ class TrainerCore:
         self._learner.add_examples(examples, time_s, positions)
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
-    def restore_labels(
-        self, read_log: LogReader, get_log_start: Callable[[], int], now_s: float
-    ) -> None:
-        """Call this after each job's `add_labels`."""
+    def restore_labels(self, read_log: LogReader, log_start_position: int, now_s: float) -> int:
+        """Call this after each job's `add_labels`. Return how many labels the log has dropped."""
         if self._learner is None or (job := self.job) is None:
-            return
-        self._learner.restore_labels(read_log, get_log_start, now_s)
+            return 0
+        dropped_count = self._learner.drop_evicted_labels(log_start_position)
+        self._learner.restore_labels(read_log, now_s)
         if job.turn is not None and (self._turn is None or self._turn[0] != job.turn[0]):
             turn, base = job.turn
             with contextlib.suppress(OSError):  # the next job tries again
@@ -116,6 +115,7 @@ class TrainerCore:
                 learner.set_guidance(resize_guidance(job.guidance, model.task_count))
                 learner.load_turn(turn, read_log, now_s)
                 self._replace_turn((turn, learner))
+        return dropped_count
 
     def add_frames(self, frames: Array) -> None:
         """Take the unlabelled frames of the job's `focus.drifted_cameras`, oldest first."""

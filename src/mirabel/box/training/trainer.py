@@ -62,6 +62,7 @@ class Trainer:
         self._shared_state = shared_state
         self._core = TrainerCore(create_learner, self._map_model_file, device)
         self._label_log = LabelLogReader(data_dir)
+        shared_state.trainer_log_position[0] = 0
         self._label_time_s = -math.inf
         self._task_history = read_task_history(data_dir)
         self._failed_files: set[ModelFile] = set()  # they are read again at the next job
@@ -82,11 +83,13 @@ class Trainer:
         if self._core.job is not None:
             data_dir, version = self._data_dir, self._core.job.base.version
             self._read_labels(version, now_s)
-            self._core.restore_labels(
+            self._shared_state.trainer_log_position[0] = pack_position(self._label_log.position)
+            dropped_count = self._core.restore_labels(
                 functools.partial(read_labels_again, data_dir, self._label_log.position, version),
-                lambda: pack_position(find_log_start(data_dir)),
+                pack_position(find_log_start(data_dir)),
                 now_s,
             )
+            self._shared_state.record_dropped_labels("trainer", dropped_count)
         if self._has_mapped_file:
             self._release_memory()
 

@@ -120,8 +120,13 @@ class UnusedLabels:
     def clear_marks(self) -> None:
         self._rows["is_trained"] = False
 
-    def drop_evicted_labels(self, log_start_position: int) -> None:
+    def drop_evicted_labels(self, log_start_position: int, stored_positions: Array) -> int:
+        """Drop and count the untrained labels that neither the log nor the store has."""
+        rows, label_count = self._rows, len(self._rows) + len(self.deferred)
+        if (is_lost := (rows["position"] < log_start_position) & ~rows["is_trained"]).any():
+            self._rows = rows[~is_lost | np.isin(rows["position"], stored_positions)]
         self.deferred = self.deferred[self.deferred["position"] >= log_start_position]
+        return label_count - len(self._rows) - len(self.deferred)
 
     def use_labels(self, used: UsedLabels) -> None:
         self.used = used

@@ -114,14 +114,15 @@ class VariantLearner:
                 examples, positions = examples.select_rows(rows), positions[rows]
         self._learner.add_examples(examples, now_s, positions)
 
-    def restore_labels(
-        self, read_log: LogReader, get_log_start: Callable[[], int], now_s: float
-    ) -> None:
+    def drop_evicted_labels(self, log_start_position: int) -> int:
+        """Return how many unused labels can no longer be trained on."""
+        return self._learner.drop_evicted_labels(log_start_position)
+
+    def restore_labels(self, read_log: LogReader, now_s: float) -> None:
         """Train on the deferred labels that suit the focus. It reads only after a change."""
         learner, focus = self._learner, self._focus
         if len(learner.labels.deferred) == 0:
             return
-        learner.labels.drop_evicted_labels(get_log_start())
         conditions = (len(focus.label_filter.functions), focus.label_filter.indices_by_task)
         selection = (focus.onsets_s, focus.clean_task_indices, focus.earlier_variants)
         state = (self._variant, conditions, selection, learner.overflow_count)
