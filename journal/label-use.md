@@ -112,7 +112,8 @@ whole store once the epochs have run. The others become exceptions. `arrival_cou
 
 - **Turns.** Every fourth round, the agent finds the labels that the trainer's focus defers, and picks one of their models. A second learner trains it,
   so the drift's store, alignment and trials are undisturbed, and no camera changes its model.
-- **Eviction** takes segments with only used labels first. It counts what it drops by the stored update's start, so it may overstate by one update.
+- **Eviction** takes segments with only used labels first. The writer first counted its drops by the stored update's start, and a tester saw 4,435 "dropped" of
+  17,065 labels that had all counted: a busy box's trainer holds labels that the log has evicted. Now the trainer accounts for what it has read.
 - **The upgrade.** 0.4.0 stored the log's end with an update, which is past the labels that came after the trainer's stop. Its records name a round, but
   one flush late. So the new box looks for the run of records with the update's six counts.
 

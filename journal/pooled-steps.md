@@ -33,7 +33,7 @@ A length in units of the loss needs no tuning for a drift, and a box can compute
 
 ## The design
 
-A box with under 64 labelled frames runs each once, in batches of four, from the round's base. With `n` labels it sends the sum of those steps times `24 / (n + 120)`.
+A box with under 8 labelled frames (at first 64; see [Fits](#fits)) runs each once, in batches of four, from the round's base. With `n` labels it sends the sum of those steps times `24 / (n + 120)`.
 That is a valid update by itself, so any average of such updates is safe. The close replaces each box's `n` by the total.
 So the step grows with the labels until their noise has averaged out, and it hardly depends on who holds them.
 
@@ -56,6 +56,36 @@ On tilt each box's own model erred 26 to 33%, the average of two 26%, and that o
 a box cannot know how many others will train, so it takes the safe step. With a public variant, three boxes with 67 frames lose at most 1.7 points on twelve drifts.
 
 The table's rate was 34. That lost 2.1 points on motion, another drift that we had not tuned on, so it is now 24, at a cost of about 0.4 on the tuning drifts.
+
+## Fits
+
+With the six-epoch version 1, 192 frames gained 0.4 points, and two boxes with 67 frames lost up to 4.7. These are means over night, moiré, JPEG,
+fence, frost and tilt, on 600 frames in bfloat16, from **22.3%** with alignment alone. Boxes × frames come first.
+
+| Option | Wrong, % |
+| --- | --- |
+| 6 × 32, the pooled step; twice as long | 21.9; 22.7 |
+| One step of the best length; with the count's gradient at 0.3; also divided by each parameter's gradient energy | 21.7; 21.7; 21.8 |
+| One step decorrelated by the Gram matrix; in the first 5 or 10 layers only | 21.4; 21.6, 21.5 |
+| New batch statistics and no step | 22.6 |
+| 2 × 67 and 3 × 67 with batch statistics, averaged, as before | 23.3, 22.1 |
+| Those at 0.4 of their length; with whole statistics and 0.4 of the rest | 21.7, 21.3; 25.8, 25.5 |
+| **6 × 32, 20 steps of Adam with the statistics frozen, at 0.66 of their mean**; 8 steps | **20.9**; 21.7 |
+| 2 × 67 and 3 × 67 in that way, with 32 steps | 21.6, 21.1 |
+| 24 × 8 in that way, at 0.67, 1.2 and 2 of their mean | 21.9, 23.4, 29.7 |
+| 4 × 200 and 2 × 200, frozen at 0.7; with batch statistics at 1 | 20.9, 21.3; 20.8, 23.0 |
+
+There were two causes. One linear step is limited by a few directions of high curvature, and no diagonal preconditioner removes them; further steps do.
+And a box that trains alone fits its own frames' noise, which two boxes do not average out. Its scales also undo its own batch statistics, so neither can be
+shortened alone. We had suspected the count task, whose gradients have ten times the energy, and the late layers. Neither mattered.
+
+So a box with 8 to 383 frames fits them with frozen statistics, and sends `0.8 n / (n + 120)` of the change, which the close adds up like any pooled step.
+Below 96 labels it is shortened by a further root. That factor was inferred from the 24 × 8 row, and not searched.
+
+**A stream of labels is different.** On real boxes with 5% labels, infrared erred 29% from 20 to 80 s and 27% afterwards, against 27% and 24% before fits (one run each,
+with different onsets). The likely cause is that a surging box has compute for few steps, and lost its first round of batch statistics. So 64 frames in 15 s still train as before.
+
+FedAvg of all weights at a rate of 0.0001 gains a further 0.9 from the same labels on the blind drifts. It uploads 11 million values, and changes every bus's model.
 
 ## Not built: a fleet-wide verdict
 
