@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import struct
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -9,11 +10,20 @@ import msgspec
 
 from mirabel.box.storage.label_log import LogPosition, pack_position
 from mirabel.box.storage.old_updates import find_counted_labels
-from mirabel.common.files import compute_digest, remove_obsolete_file, write_atomically
+from mirabel.common.files import (
+    compute_digest,
+    open_replacement,
+    remove_obsolete_file,
+    write_atomically,
+)
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.wire.client import Upload
 
 logger = logging.getLogger(__name__)
+
+# MessagePack encodings of the last field of a `_Record`.
+_EMPTY_PAYLOAD = msgspec.msgpack.encode(b"")
+_BIN_32, _PAYLOAD_PREFIX = 0xC6, struct.Struct(">BI")
 
 
 class LabelRange(NamedTuple):
@@ -94,12 +104,15 @@ class Outbox:
             label_log_end=labels.end if labels else None,
             label_log_start=labels.start if labels else None,
             label_exceptions=labels.exceptions if labels else (b"", b""),
-            payload=memoryview(upload.payload),
+            payload=memoryview(b""),
         )
         remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
-        header = msgspec.structs.replace(record, payload=memoryview(b""))
-        for path, content in ((self._header_path, header), (self._path, record)):
-            write_atomically(path, msgspec.msgpack.encode(content), mode=0o600)
+        header = msgspec.msgpack.encode(record)
+        write_atomically(self._header_path, header, mode=0o600)
+        with open_replacement(self._path, mode=0o600) as file:  # the encoder would copy the payload
+            file.write(header.removesuffix(_EMPTY_PAYLOAD))
+            file.write(_PAYLOAD_PREFIX.pack(_BIN_32, len(upload.payload)))
+            file.write(upload.payload)
 
     def record_refusal(self, upload: Upload) -> None:
         write_atomically(self._refusal_path, _compute_header_checksum(upload).encode())

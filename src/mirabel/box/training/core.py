@@ -223,9 +223,15 @@ class TrainerCore:
 def encode_snapshot(
     model: Model, policy: Policy, base_weights: Weights, snapshot: Snapshot
 ) -> Checkpoint:
-    """Unlike the trainer's own update, this one is neither extrapolated nor amplified."""
+    """Unlike the trainer's own update, this one is neither extrapolated nor amplified.
+
+    It overwrites `snapshot.parameters`: on a virtual machine, new pages cost more than the rest.
+    """
     header, parameters = snapshot
-    delta = parameters - model.flatten_parameters(base_weights) if len(parameters) else None
+    delta = parameters if len(parameters) else None
+    if delta is not None:
+        for name, tensor in model.view_parameters(delta).items():
+            tensor -= base_weights[name]
     return Checkpoint(
         CheckpointHeader(header.key, True, header.is_alarmed, header.next_used_labels),
         encode_delta(model, policy, header.record, delta),

@@ -105,6 +105,7 @@ class SimulatedTrainer:
         if snapshot is None or not snapshot.header.is_valid_for(job):
             return None
         weights = self._versions.weights[snapshot.header.base.digest]
+        snapshot = snapshot._replace(parameters=snapshot.parameters.copy())
         return encode_snapshot(context.model, context.policy, weights, snapshot)
 
     def take_adapted_heads(self) -> AdaptedHeads | None:

@@ -19,6 +19,7 @@ _SMALL_TENSOR_STEP_FRACTION = 1 / 8
 # A small whole model may take this many bytes: it has less redundancy, and little to save.
 _SMALL_MODEL_BYTES = 64_000
 _ATTEMPT_COUNT_MAX = 6
+_BLOCK_SIZE = 1 << 15  # a temporary array of this size stays in the cache, and needs no new pages
 # Quantising a Gaussian with a step of `r` standard deviations takes log2(this / r) bits.
 _GAUSSIAN_WIDTH = math.sqrt(2 * math.pi * math.e)
 _SIZE_TOLERANCE = 1.02
@@ -80,8 +81,9 @@ def _quantize_tensor(
         relative_step *= _SMALL_TENSOR_STEP_FRACTION
     step = max(step, relative_step * math.sqrt(float(values @ values) / max(len(values), 1)))
     step = float(max(np.float32(step), np.finfo(np.float32).tiny))
-    scaled = values / step
-    levels[:] = np.rint(scaled, out=scaled)
+    for start in range(0, len(values), _BLOCK_SIZE):
+        scaled = values[start : start + _BLOCK_SIZE] / step
+        levels[start : start + _BLOCK_SIZE] = np.rint(scaled, out=scaled)
     return step
 
 

@@ -156,7 +156,7 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
     """Return `payload` uncompressed and multiplied by `factor`, for fault injection."""
     record, delta = decode_update(model, payload)
-    return encode_update(model, record, delta * np.float32(factor))
+    return encode_update(model, record, delta if factor == 1 else delta * np.float32(factor))
 
 
 def create_random_update(
