@@ -20,6 +20,9 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 | A round is one compare-and-swap, and a receipt follows the commit | [The protocol](round-protocol.md), [the close and the receipt](close-and-receipt.md) |
 | Gateways push versions, and only a cohort trains | [Gateways](gateways.md), [cohorts](cohorts.md) |
 | No node trusts its own disk after a restart | [The replicas' own copy](own-copy.md), [boxes](box-boot-rule.md) |
+| Detection is a small head on the shared feature map | [Detection](detection.md) |
+| A rollout is a canary that compares boxes, and a box enrolls itself | [Staged rollouts](staged-rollouts.md), [enrollment](enrollment.md) |
+| gRPC shares the box's event loop, and video is a client | [gRPC](grpc.md), [video](video-input.md) |
 | Stored data opens for ever, and only the previous release runs beside this one | [Compatibility](compatibility.md) |
 
 The other entries follow, by subject.
