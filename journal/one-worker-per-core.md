@@ -86,13 +86,16 @@ oneDNN adds the bias after scaling, so it would round some activations different
 | A drift's allowance withholds one worker, and no longer idles all: the trainer has one thread | The trainer gets 0.32 to 0.43 of a core. In virtual time, 6.7 points of refusals buy 0.33; idling four workers for as many would buy 0.08 |
 | A frozen pass scales by one batch norm, and measures moments in blocks that fit the cache | An alignment pass at 224 px: 1.3 to 0.85 s, and 641 to 492 MB. A pooled step: 1.1 to 0.65 s. The results' sums were equal |
 | [A larger sample of late labels](box-memory.md#below-the-frame-store) | The first version came 38 s into the drift, where there had been none |
-| Processes decode, and a free worker starts before the answers are sent | On seven cores at 96 px, 800 and 846 JPEG frames/s became 904 and 828, in separate runs, the later with about a core taken by other work. Idle cores: 2.9 to 1.6 |
+| Processes decode, and a free worker starts before the answers are sent | On seven cores at 96 px, 800 and 846 JPEG frames/s became 904 and 828, in separate runs, the later with about a core taken by other work. Idle cores: 2.9 to 1.6. Three later runs had 88% of mosec's rate, where it had been 66% |
 
 **Compute was not the only reason for no update.** With 0.4 of a core the box still had none. Alignment lowered this model's confidence, from 0.81 to 0.70, and so was rejected; and too few labels matched.
 
 **Hazards.** An urgent request overtook only if it would be late, so many ended just when they were due, with a margin of 13 ms. Now the highest priority goes first, and a batch
 is rounded to the nearest row of its limit, not up. In virtual time with stalls of 18 ms, 60 late and 36 refused of 9,000 became 0 and 2; the rounding lowered the 99th percentile for 11 ms rows from 45 to 30 ms, for 1.5% of the answers.
 On one core, 13,785 of 13,795 were in time, in five runs. The old rule had 6,591 of 6,597 in three runs beside them, so those runs do not separate the two.
+
+**Short timeouts on mixed requests are still late.** Two workers were overloaded with pipelined requests of one to three rows or odd JPEG files, a fifth of them with priority 1 and 70 ms.
+In 30 s, 39 got 504 beside 5,643 answers, and 31 of those were behind another request of their connection. Such a request cannot overtake, so it probably ends when it is due, with a margin of 14 ms. The old rule had this too.
 
 ## Admission
 
