@@ -90,3 +90,9 @@ We expected signatures to have replaced both. [This script](alternatives/without
 
 Trials still gain, and revocation needs them. Clusters change nothing where inputs show the drifts, but gain 2 to 3 points where they do not, as for boxes of 0.4.0.
 The trial of a single task changed none of the first three rows, but without it a clean camera stays on a variant after a reboot, in eleven tests. All three stay.
+
+## A pair with one idle box
+
+A private variant went only to its last contributors. So a box whose surge left it one zero update lost the variant, and erred 81% for 2% until it had founded another.
+It may not get the other box's step, and rejecting that step would stall a box for as long as the surge lasts. The box that made the step now moves to a copy, and the other keeps the unchanged variant.
+The two then learn apart until a third box merges them, and use one more number.

@@ -666,3 +666,24 @@ def test_zero_update_changes_no_private_variant_that_an_absent_box_still_gets():
     base.weights[1] = WEIGHTS | {"heads.weight": -WEIGHTS["heads.weight"]}
     result = close_round(CLOSER, base, create_updates("pair", 1, 1, scale=0))
     assert result.models[1].model_bytes == MODEL.serialize_version(base.weights[1])
+
+
+@pytest.mark.parametrize("has_zero_update", [True, False])
+def test_box_without_a_step_keeps_its_private_variant_and_gets_no_step_of_the_other(
+    has_zero_update,
+):
+    base = create_base({"private_box_ids": frozenset({"busy0", "idle0"})})
+    payloads = create_updates("idle", 1, 1) | create_updates(
+        "busy", int(has_zero_update), 1, scale=0
+    )
+    base = advance_version(
+        base, close_round(CLOSER, base._replace(serving_counts={1: 2}), payloads)
+    )
+    busy, idle = (create_pointer(base.table, 10, key) for key in ("busy0", "idle0"))
+    assert (busy.models.keys(), busy.resolve_variant(1, 9), idle.resolve_variant(1, 9)) == (
+        {0, 1},
+        1,
+        2,
+    )
+    parameters = [MODEL.flatten_parameters(base.weights[number]) for number in range(3)]
+    assert [np.array_equal(parameters[0], item) for item in parameters[1:]] == [True, False]

@@ -135,7 +135,9 @@ class _Router:
                 forks.append(fork)
         for fork in forks:
             self._remove_boxes(fork.parent, fork.box_ids)
-        for fork in sorted(self._merge_private_variants(forks), key=lambda x: -len(x.box_ids)):
+        forks = self._merge_private_variants(forks)
+        forks += filter(None, map(self._divide_pair, self._variants.values()))
+        for fork in sorted(forks, key=lambda x: -len(x.box_ids)):
             self._assign_number(fork)
 
     def create_routing(self) -> Routing:
@@ -256,6 +258,15 @@ class _Router:
                     group.box_ids[:] = [key for key in group.box_ids if key not in contributor_ids]
                 forks = [*forks, _Group(STABLE, box_ids, True)]
         return [fork for fork in forks if fork.box_ids]
+
+    def _divide_pair(self, variant: Variant) -> _Group | None:
+        """A box with no step may not get the other's, so that one forks and it stays."""
+        number, box_ids = variant.variant, self._list_contributors(variant.variant)
+        user_count = len(self._groups[number].box_ids) + self._absent_counts[number]
+        if not 0 < len(box_ids) < min(len(variant.private_box_ids or ()), user_count):
+            return None
+        self._remove_boxes(number, box_ids)
+        return _Group(number, box_ids, True, variant.origin)
 
     def _sign_fork(self, fork: _Group) -> Signature:
         signature = _average_signatures([self._records[key] for key in fork.box_ids], False)
