@@ -145,7 +145,16 @@ coefficients, after the product's alignment (bfloat16, 800 test frames, one run 
 
 The best gains 0.7 point for about 30 s of a core, and assumes no crowd. Even true labels gain only 4.3 in those steps, so no loss without them will close much on a box. We [widened the augmentation](augmentation.md#geometry-and-obstructions) instead.
 
+## A shorter step
+
+With the wider augmentation, wrapped colours lost 1.5 points and infrared in one crowd 1.3, both with a small rise in confidence. These are changes from the frozen model, one run each; the choice was made on these cases.
+
+| Shortest step; gain for a whole one | Wrapped colours | That crowd | Five mild drifts | The 24 |
+| --- | --- | --- | --- | --- |
+| 0.6; 0.1 | +1.5 | +1.3 | -2.3 | -3.3 |
+| **0.4; 0.1** | +0.9 | +1.0 | | -3.1 |
+| 0.35; 0.15 | +0.7 | +0.8 | -1.6 | |
+
 ## What is left
 
-On 24 held-out drifts, alignment gains 3.6 points over the augmented model, and none loses over 0.2. Inversion gains nothing, and deep night stays 9 points behind labels.
-Infrared in one crowd loses 1.5 on that crowd's own frames.
+On eight drifts written blind, alignment gains 3.5 points over the augmented model, and stays 5.8 behind 6,000 labels. Inversion gains nothing.

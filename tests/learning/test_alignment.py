@@ -74,7 +74,7 @@ def test_alarm_without_a_drift_to_learn_gives_no_update(case):
     assert Fleet(1).train_box(0, create_unusable_frames(case)) is None
 
 
-@pytest.mark.parametrize(("gain", "expected"), [(0.0, 0.0), (0.03, 0.6), (0.08, 0.8), (0.3, 1.0)])
+@pytest.mark.parametrize(("gain", "expected"), [(0.0, 0.0), (0.03, 0.4), (0.08, 0.8), (0.3, 1.0)])
 def test_estimate_is_shortened_if_it_raises_the_confidence_only_a_little(gain, expected):
     aligner, confidences = alignment.Aligner(anchor_version_1()[0]), np.full(32, 0.5)
     aligner._answers = [alignment._Answers(None, confidences + item) for item in (0, gain)]

@@ -36,7 +36,7 @@ _VARIANCE_MIN = scales.DEVIATION_RATIO_MAX**-2
 _CONFIDENCE_GAIN_MIN = 0.005
 # Below this gain, much of an estimate may come from a crowd or a fixed view, so it is shortened in
 # proportion. Half of a step has about three quarters of its benefit and a quarter of its harm.
-_CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN = 0.1, 0.6
+_CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN = 0.1, 0.4
 
 
 class Estimate(NamedTuple):
