@@ -54,6 +54,51 @@ on a map of 6x6 or less is one matrix product: 275 frames a second on four busy 
 
 The last row also has the [stronger alignment](alignment.md#stronger-and-shorter). Six epochs of the eight transforms, or of none, were not run, so the families' own share of the 5 points is unknown.
 
+## Geometry and obstructions
+
+Eight drifts were then written blind. The design closed 81% of their gap, but only 60 to 71% for a tilt, droplets and a reflection, where alignment gains little and [gradient steps](alignment.md#gradient-steps-after-the-alignment) no more.
+Earlier drifts of those kinds had been hard too. We added projections, warps by rows or regions, shapes in front of the scene and random non-linear filters, and apply 15% of all changes to some regions only.
+We knew the eight's names and results, but not their code, and trained one model: six epochs again, in 51 minutes on four busy cores. Wrong answers in INT8, frozen and aligned, one run each:
+
+| | Undrifted | The 24 | Six new tuning drifts | The eight | The eight, with 6,000 labels |
+| --- | --- | --- | --- | --- | --- |
+| Fifteen families | 11.3 | 27.2, 23.6 | 35.4, 33.5 | 29.8, 25.4 | 19.2 |
+| **Eighteen** | 11.8 | 26.9, 23.6 | 32.4, 31.4 | 28.1, not run | 18.9 |
+| And a [shorter step](alignment.md#a-shorter-step) | | 26.9, 23.8 | | 28.1, 24.6 | |
+
+We expected two points, and got under one. At equal epochs it is mostly a trade: cracks, droplets, rolling shutter and tilt gain 4 to 9 points, and inversion, posterisation and night gain lose nearly 4.
+We kept it because the gains are on the worst drifts. The loss of 0.5 undrifted is about one standard error. More epochs were not run.
+
+The 24 with fifteen families:
+
+| Drift | Frozen, without augmentation | Frozen | No label | 6,000 labels |
+| --- | --- | --- | --- | --- |
+| rain | 62.1 | 24.5 | 22.8 | 17.3 |
+| blur | 63.7 | 20.6 | 18.9 | 16.2 |
+| snow | 48.4 | 24.5 | 22.3 | 19.5 |
+| interference | 62.6 | 22.7 | 19.4 | 15.8 |
+| swapped channels | 29.0 | 19.9 | 20.1 | 13.4 |
+| deep night | 80.9 | 33.6 | 26.9 | 17.7 |
+| motion | 55.6 | 23.3 | 18.8 | 14.9 |
+| banding | 34.5 | 16.0 | 15.4 | 14.8 |
+| dead pixels | 79.5 | 22.2 | 21.6 | 20.9 |
+| scratches | 42.3 | 21.0 | 19.1 | 14.9 |
+| overexposure | 47.9 | 31.2 | 30.9 | 26.8 |
+| reflection | 65.1 | 39.1 | 35.7 | 27.6 |
+| negative | 44.2 | 31.2 | 31.2 | 17.7 |
+| posterisation | 57.9 | 30.4 | 29.7 | 24.2 |
+| interlacing | 74.7 | 36.2 | 21.8 | 15.8 |
+| mud | 56.4 | 43.8 | 39.2 | 27.4 |
+| raw sensor | 70.9 | 23.3 | 17.8 | 13.7 |
+| false colour | 74.9 | 40.3 | 29.6 | 20.7 |
+| zoom blur | 55.2 | 25.7 | 22.9 | 16.7 |
+| packet loss | 28.2 | 17.9 | 17.3 | 15.6 |
+| letterbox | 28.2 | 21.6 | 19.8 | 15.1 |
+| sandstorm | 76.9 | 35.7 | 22.5 | 18.2 |
+| shimmer | 50.0 | 21.8 | 20.1 | 18.3 |
+| denoising | 43.9 | 26.9 | 21.5 | 16.9 |
+| **Mean** | 55.5 | 27.2 | **23.6** | 18.3 |
+
 ## In `fit`
 
 `fit` cannot know what a label means, and a task may be the colour of a signal, or whether it is night. A list of safe tasks would be a guess, and an option would

@@ -1,8 +1,9 @@
 """Random changes of light, optics and sensor, so that version 1 tolerates drifts that it never saw.
 
 Each transform is a family, such as all tone curves or all periodic patterns, and none imitates one
-drift. Nothing is mirrored and objects move only slightly, so sides and counts keep their labels. A
-label that names a colour, the light or the sharpness may not. See journal/augmentation.md.
+drift. Nothing is mirrored, and turns are mostly under 20 degrees, so sides keep their labels. A
+label that names a colour, the light, the sharpness or a position may not.
+See journal/augmentation.md.
 """
 
 import io
@@ -11,11 +12,12 @@ from collections.abc import Callable
 
 import numpy as np
 from numpy.random import Generator
-from PIL import Image
+from PIL import Image, ImageDraw
 
 from mirabel.learning.model.backbone import Array, FloatArray
 
-_TRANSFORM_COUNTS = (0, 1, 1, 2, 3)  # an image gets one of these
+_TRANSFORM_COUNTS = (0, 1, 2, 2, 3)  # an image gets one of these
+_LOCAL_SHARE = 0.15  # of the transforms, which change only some regions
 _TAP_COUNT = 6
 _COLOUR_CHANNEL_COUNT = 3  # a fourth channel, such as depth, is left as it is
 _LEVELS = np.linspace(0, 1, 256)
@@ -37,7 +39,10 @@ def augment_images(images: Array, generator: Generator, *, same_change: bool = F
         transform_count = generator.choice(_TRANSFORM_COUNTS)
         image = np.moveaxis(pixels, -1, 0).astype(np.float32, order="C") / 255
         for index in generator.permutation(len(_TRANSFORMS))[:transform_count]:
-            image = _TRANSFORMS[index](image, generator.random(), generator).clip(0, 1)
+            is_local, strength = generator.random() < _LOCAL_SHARE, generator.random()
+            changed = _TRANSFORMS[index](image, 1.0 if is_local else strength, generator).clip(0, 1)
+            mask = (3 * _draw_field(image, 1, generator) + 0.5).clip(0, 1) if is_local else 1
+            image = (image + mask * (changed - image)).clip(0, 1)
         pixels[:] = np.moveaxis(_quantize_image(image), 0, -1)
     return augmented
 
@@ -133,20 +138,80 @@ def _compress_image(image: FloatArray, strength: float, generator: Generator) ->
     return compressed
 
 
+def _project_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Another mount or lens: rotation, stretch, shift, perspective and radial distortion."""
+    center = (np.array(image.shape[1:]).reshape(2, 1, 1) - 1) / 2
+    positions = (np.indices(image.shape[1:]) - center) / (center + 0.5)
+    rotation = generator.uniform(-1.5, 1.5) * np.array([[0, 1], [-1, 0]])
+    matrix = 0.25 * strength * (rotation + generator.normal(0, 0.4, (2, 2)))
+    shift, tilt, radial = 0.12 * strength * generator.uniform(-1, 1, (3, 2, 1, 1))
+    depth = 1 + 1.5 * (tilt * positions).sum(axis=0) + radial[0] * (positions**2).sum(axis=0)
+    moved = (positions + np.tensordot(matrix, positions, 1)) / depth + shift
+    return _displace_pixels(image, (moved - positions) * (center + 0.5), generator)
+
+
 def _warp_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
-    """Move each pixel a little: by a rotation and a stretch, or by a random field."""
+    """Move the pixels by a random field, which is smooth, has steps, or is constant along rows."""
+    field = _draw_field(image, 2, generator)
+    if (kind := generator.random()) < 0.35:
+        field = field[:, :, :1] * np.array([0.3, 1.3]).reshape(2, 1, 1)
+    elif kind < 0.6:
+        field = 2 * np.trunc(field)
+    return _displace_pixels(image, 0.035 * strength * min(image.shape[1:]) * field, generator)
+
+
+def _displace_pixels(image: FloatArray, offsets: Array, generator: Generator) -> FloatArray:
+    """Sample bilinearly or not. Beyond the image is its edge, or black."""
+    limits = np.array(image.shape[1:]).reshape(2, 1, 1) - 1
+    positions = np.indices(image.shape[1:]) + offsets
+    inside = (positions if generator.random() < 0.7 else np.rint(positions)).clip(0, limits)
+    (top, left), (bottom, right) = inside.astype(int), np.ceil(inside).astype(int)
+    y, x = (inside - (top, left)).astype(np.float32)
+    flat, width = image.reshape(len(image), -1), image.shape[2]
+    upper, lower = (
+        (1 - x) * flat.take(row * width + left, 1) + x * flat.take(row * width + right, 1)
+        for row in (top, bottom)
+    )
+    is_visible = (np.abs(positions - inside) < 1).all(axis=0) | (generator.random() < 0.6)
+    sampled: FloatArray = (upper + y * (lower - upper)) * is_visible
+    return sampled
+
+
+def _add_shapes(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Lines, boxes and ellipses in front of the scene, which add light or cover it."""
     _, height, width = image.shape
-    center = np.array([height - 1, width - 1], np.float32).reshape(2, 1, 1) / 2
-    positions = np.indices((height, width), np.float32)
+    canvas, size = Image.new("L", (width, height)), 0.5 * 0.1 ** generator.random()
+    draw = ImageDraw.Draw(canvas)
+    shape_count = math.ceil(generator.uniform(0.05, 0.3) / size**2)
+    kinds = generator.integers(3, size=2)
+    for x, y, side, aspect, level in generator.random((min(shape_count, 60), 5)).tolist():
+        x, y, side, aspect = x * width, y * height, size * (0.3 + side / 2), 3 ** (aspect - 0.5)
+        dx, dy, fill = side * aspect * width, side / aspect * height, round(100 + 155 * level)
+        if kind := generator.choice(kinds):
+            box = (x - dx, y - dy, x + dx, y + dy)
+            (draw.ellipse if kind == 1 else draw.rectangle)(box, fill)
+        else:
+            dx, dy = (2 * size * width * generator.normal(size=2)).tolist()
+            draw.line((x - dx, y - dy, x + dx, y + dy), fill, math.ceil(0.1 * side * width))
+    opacity: Array = np.asarray(canvas, np.float32)[None] / 255 * (0.3 + 0.7 * strength)
     if generator.random() < 0.5:
-        rotation = generator.normal() * np.array([[0, 1], [-1, 0]])
-        matrix = 0.2 * strength * (rotation + generator.normal(0, 0.4, (2, 2)))
-        positions += np.tensordot(matrix.astype(np.float32), positions - center, 1)
-    else:
-        positions += 0.025 * strength * min(height, width) * _draw_field(image, 2, generator)
-    y, x = np.rint(positions).clip(0, 2 * center).astype(int)
-    warped: FloatArray = image.reshape(len(image), -1).take(y * width + x, axis=1)
-    return warped
+        opacity = _reduce_resolution(opacity, 1.0, generator)
+    if generator.random() < 0.5:
+        return _blend_colour(image, opacity, generator)
+    light = generator.uniform(0.4, 0.8, (len(image), 1, 1)).astype(np.float32)
+    return (1 - 0.4 * strength) * image + light * opacity
+
+
+def _filter_image(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
+    """Blend with the output of a random 3x3 convolution and a random non-linear function."""
+    count, height, width = image.shape
+    padded = np.pad(image - 0.5, ((0, 0), (1, 1), (1, 1)), "edge")
+    taps = np.concatenate([padded[:, y : y + height, x : x + width] for y, x in np.ndindex(3, 3)])
+    kernel = generator.normal(0, 1.2 / math.sqrt(len(taps)), (count, len(taps))).astype(np.float32)
+    values = np.tensordot(kernel, taps, 1) * 2 ** generator.uniform(0, 2.5)
+    filtered = 0.5 + 0.5 * np.sin(values + generator.uniform(-1.5, 1.5))
+    blended: Array = image + 0.9 * strength * (filtered - image)
+    return blended
 
 
 def _add_noise(image: FloatArray, strength: float, generator: Generator) -> FloatArray:
@@ -228,6 +293,8 @@ def _draw_field(
 _TRANSFORMS: tuple[Callable[[FloatArray, float, Generator], FloatArray], ...] = (
     *(_mix_channels, _tint_image, _change_exposure, _map_tones),
     *(_add_veil, _add_reflection, _shade_image, _add_speckles),
-    *(_convolve_image, _reduce_resolution, _compress_image, _warp_image),
+    *(_convolve_image, _reduce_resolution, _compress_image, _filter_image),
     *(_add_noise, _add_sensor_noise, _add_waves),
+    # Alignment cannot undo these, so they are drawn twice as often.
+    *(_project_image, _warp_image, _add_shapes) * 2,
 )
