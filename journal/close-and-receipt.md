@@ -67,6 +67,7 @@ which closed its connection, and that the peer then fetched it through its own e
 The last three rows include spool writes with half as many system calls, which were not measured apart. A queue was the wrong signal, since a steady flow that the replicas keep up with also counts as one.
 The price is paid if the closer dies late in a flood: its successor fetches a third of the updates. With a kill 0.7 s before the end, the commit came after 3.7 s, against 4.2 s before.
 At first both survivors fetched each other's updates. Now only the one that will close does: with a kill at the end, on an overloaded host, 6.6 and 6.5 s against 7.7 and 11.2 s.
+On an idle machine, 1,000 boxes then took 7.1 s with TLS and 6.0 s without, against Flower's 9.0 s: 1.27 and 1.5 times as fast, at 41 and 30 CPU seconds. That misses the target of three, and 0.4.0's 1.9.
 Two copies, a download and their TLS cost about 18 ms by the roofline, so three times Flower, on ten cores, needs a path with almost no Python in it. Larger TLS buffers would save under a tenth, at a cost in memory for every connection.
 
 ### A flood of real boxes
@@ -75,6 +76,7 @@ With 1,000 real boxes on the replicas' machine, the commit came 14 to 17 s late,
 
 - Those 164 agents were still encoding a starved trainer's step at the round's end. They withdrew their announcements and discarded the result. An agent now goes on while the round is open, and starts earlier in the next.
 - We took the delay for starvation too, but it stayed with a quarter of the host idle. A replica on loopback has no gateway process, and one process takes 50 to 100 such uploads a second. Runs of over 300 boxes now have four, as deployments do.
+- Two runs in one virtual machine then committed after 11.5 and 3.6 s. In the first, which had a profiler attached and memory that had never been touched, over a quarter of the boxes stored their updates after the round's end. The second counted all 1,000, and no request was late.
 
 ## Wrong guesses in the closing rule
 

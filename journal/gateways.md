@@ -74,7 +74,19 @@ With the handoff, a flood of 300 x 2 MB over TLS took the servers 17 and 19 CPU 
 
 ## Results
 
-[The manual](../docs/gateways.md#capacity) has the runs at 20,000 and 50,000 boxes. The servers spend 5 to 8 CPU ms on a box in a round, against 40 in 0.4.0, most of which was the upload that
+[The manual](../docs/gateways.md#capacity) has the latest run, on an idle machine. An earlier one there, before [every replica ran the gate early](close-and-receipt.md#the-stable-models-gate), committed after 1.1, 8.0 and 9.8 s,
+with 19, 5 and 81 s withheld, and its gateways took 12.7 GB. These first runs had the perceptron, a delta of 89 kB and no delay between the replicas:
+
+| Boxes | Cores: servers, boxes | Fault | Commit after the round's end | Then on 99% of the boxes | Busy cores: gateways, replicas |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 4 and 4, otherwise idle | None | 0.3 s | 3.1 s | 1.4, 0.5 |
+| | | Stopped | 1.2 s | 5.5 s | 1.0, 0.4 |
+| | | Killed | 1.4 s | 2.6 s | 1.2, 0.4 |
+| 50,000 | 12 and 12, shared with other work that saturated them | None | 0.2 s | **7.6 s** | 2.8, 0.7 |
+| | | Stopped | 1.1 s | 6.0 s | 2.0, 0.5 |
+| | | Killed | 1.7 s | 5.3 s | 2.6, 0.7 |
+
+The servers spend 5 to 8 CPU ms on a box in a round, against 40 in 0.4.0, most of which was the upload that
 [cohorts](cohorts.md) now spare. That is still several times the prototype's cost. In one profile of a steady state, a third of a gateway's interpreter time was the report's row.
 
 Twice the gateways, each of one process and apart from the replicas, with twice the boxes (`full_fleet --gateways N --faults none`, one run each). None was driven to its limit.
