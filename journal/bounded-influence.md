@@ -108,3 +108,17 @@ round 10. Such harm is too small for an alarm, and a round of 30 s has only one 
   boxes, the others then stayed over 25% wrong for 3 to 9 rounds, against 2 or 3 rounds over the limit for a later start.
 - Checkpoints need spare numbers, and there are four in all.
 - Nothing was measured with a model that trains scales, or with boxes of release 0.4.0.
+
+## One faulty box of four
+
+A box with wrong labels looks like a drift that no other box sees, so it ends up alone on a private
+variant. A box that crafts its updates is bounded at each close, from a variant's first round on.
+The updates are summed in five shards, and each shard is run on a few gate frames. One that changes the logits far more than the
+others, or against them, loses weight (`learning/aggregation/influence.py`). The other three boxes' error after one of four
+becomes faulty (simulator, perceptron, `benchmarks/policies/crafted_updates.py`, seed 21):
+
+| The faulty box | Wrong |
+| --- | --- |
+| Is healthy | 13.9% |
+| Favours one class at ten times its norm; at its norm, as a founder; hidden in an honest update | 13.6%; 15.1%; 14.9% |
+| Multiplies its update by -10; by -1.5 | 14.3%; 14.6% |

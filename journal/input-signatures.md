@@ -147,3 +147,18 @@ passing objects alone did so by up to 4.7 with an unchanged layout, and 10.1 wit
 | 4.4, plus 12 times | 12, 8, 11 | 1.15 |
 
 Each raises false alarms within minutes of video, where the target is one in 100 hours. A fixed view also gives alignment no distinct frames. None was built.
+
+## False alarms and drifts found
+
+`benchmarks/policies/input_alarms.py` measures this at 8 frames a second (one seed; the drifts are synthetic, and the statistics were chosen on them):
+
+| Cameras | False alarms | Drifts found |
+| --- | --- | --- |
+| Mosaics, with crowds of one class and parked buses | None in 120 hours | 46 of 48 on each of four cameras, within 5 s. It misses droplets and scratches |
+| 35 views of real video, all in the gate's data | None in 13 minutes | Night, infrared and interference on at least 32 views, fog and blur on at least 20, and rain, snow and glare on 5 to 9 |
+| The same, with 18 views in the gate's data | 1 view | |
+
+A view or class mix on which the model errs 10 points more than on the gate's data can look like a
+drift. Give the gate frames from every kind of view. On 25 views of real video, 4 to 9 boxes of 50 then
+leave the stable model in 20 minutes, and 17 to 19 if it lacks half of the views. That costs at most 0.2
+point (`benchmarks/policies/video.py`, three seeds).

@@ -123,3 +123,9 @@ whole store once the epochs have run. The others become exceptions. `arrival_cou
 | Switch the served variant for a turn, as late labels do | A drifted camera would lose its model for a round |
 | Rewrite segments with only their unused labels | Positions are offsets. A busy box's log lasts 11 minutes, and a turn comes every 8 |
 | Train again on all of 0.4.0's last two rounds | They would count twice. It remains the fallback if no run matches |
+
+## Late labels on real boxes
+
+In `benchmarks/photographs/late_labels.py`, three of four real boxes get labels for 67 frames of last night. The next night
+all four are on the variant within 1.4 s. They err 35, 36 and 31%, and the one with no label 30% (ResNet-18 in INT8 with no augmentation,
+20 s rounds; one run on a shared AMD EPYC virtual machine). The first night's variant, from no label, had erred 51 to 67% in its 4 s.

@@ -318,3 +318,13 @@ columns, and has the workloads that were measured again.
 | budget_280 | perceptron | Fashion | 21.0 | 29.3 | 8.3 (1.0) | 10.5 `static` | 1.26 (missed) | 1.7 | 37.7, 25.7 | 32.3, 25.6 | 16.2, 13.5 |
 | budget_245 | perceptron | synthetic | 25.2 | 40.3 | 15.1 (3.6) | 15.7 `static` | 1.04 (missed) | 1.25 | 54.4, 38.1 | 37.0, 32.6 | 11.8, 8.8 |
 | budget_245 | perceptron | Fashion | 28.3 | 38.5 | 10.2 (1.3) | 10.1 `static` | 0.99 (missed) | 1.25 | 48.0, 35.8 | 33.2, 26.7 | 16.5, 13.6 |
+
+## What variants cost
+
+Points of error over a frozen model (simulator, perceptron, `benchmarks/policies/variant_costs.py`, seeds 701 and 702):
+
+| Case | Points |
+| --- | --- |
+| The four minutes after a drift ends: one that inputs show; one that only labels show | 0.20, 0.15; 0.27, 0.33 |
+| A clean camera on a surging, drifted box | 0.15, 0.17 |
+| An ordinary day | 0.01, -0.01 |

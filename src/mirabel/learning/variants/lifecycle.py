@@ -2,7 +2,7 @@
 
 Boxes that share a drift share a variant, which is private while they are fewer than three. Both
 steps are pure: `route_updates` decides from summaries alone, and `advance_variants` applies the
-routes whose steps were committed. docs/variants.md lists the rules.
+routes whose steps were committed. README.md lists the rules.
 """
 
 from collections import Counter

@@ -2,7 +2,7 @@
 
 The selector has no clock and runs no model. Its caller passes in frames, labels and the results of
 trials, and acts on `requested_variant`, `trial` and `stable_cameras`. Frames are evidence about a
-camera, and labels about a task. docs/variants.md lists the rules.
+camera, and labels about a task. README.md lists the rules.
 """
 
 import math
