@@ -36,6 +36,12 @@ class FrameConverter:
         return decode_image(image, self._input_shape).tobytes()
 
 
+def get_upright_size(frame: VideoFrame) -> tuple[int, int]:
+    """Return the width and height after the display matrix."""
+    is_transposed = Image.Transpose.TRANSPOSE in _list_transpositions(frame)
+    return (frame.height, frame.width) if is_transposed else (frame.width, frame.height)
+
+
 def _list_transpositions(frame: VideoFrame) -> list[Image.Transpose]:
     """The matrix displays pixel (x, y) at (ax + cy, bx + dy). Angles round to quarter turns."""
     if (matrix := frame.side_data.get("DISPLAYMATRIX")) is None:

@@ -16,7 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from mirabel.camera.box_client import CONNECTION_ERRORS, BoxClient, describe_error
-from mirabel.camera.pixels import FrameConverter
+from mirabel.camera.pixels import FrameConverter, get_upright_size
 from mirabel.camera.source import VideoSource
 from mirabel.camera.timing import RateLimiter
 from mirabel.common.errors import OperationError
@@ -113,7 +113,9 @@ class FrameRelay:
                 "dropped": self._counts["dropped"],
             }
             pixels = converter.convert_frame(frame.picture)
-            self._lines.put(self._senders.submit(self._complete_line, line, pixels))
+            width, height = get_upright_size(frame.picture)
+            parameters = self._parameters | {"image_width": width, "image_height": height}
+            self._lines.put(self._senders.submit(self._complete_line, line, pixels, parameters))
 
-    def _complete_line(self, line: _Line, pixels: bytes) -> _Line:
-        return line | self._box.send_frame(pixels, line["id"], self._parameters)
+    def _complete_line(self, line: _Line, pixels: bytes, parameters: dict[str, object]) -> _Line:
+        return line | self._box.send_frame(pixels, line["id"], parameters)

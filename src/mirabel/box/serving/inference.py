@@ -10,6 +10,7 @@ from mirabel.box.cameras import REPLACEMENT_TIMEOUT_S
 from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.answers import Exchange, create_image_error
 from mirabel.box.serving.connection import Connection
+from mirabel.box.serving.detections import DetectionLayout
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
 from mirabel.box.serving.inputs import JSON_STEP_BYTES
@@ -228,6 +229,7 @@ class InferenceEndpoint:
         kind = self._describe_request(request, layout)
         is_current = decoder.model is self.get_model()
         is_plain = images is None and not route.head.is_compressed and is_current
+        is_plain &= not kind.image_sizes  # the intake of templates does not copy them
         if is_plain and json_bytes < len(body) <= 8 * JSON_STEP_BYTES:
             text, size = route.head.text + body[:json_bytes], len(route.head.text) + len(body)
             if template := decoder.create_template(kind, request, text, size):
@@ -241,6 +243,8 @@ class InferenceEndpoint:
         timeout_s = self._defaults.get_timeout_s(names, request.timeout_s)
         priority = self._defaults.get_priority(names, request.priority)
         kind = RequestKind(layout, timeout_s, request.camera_name, priority)
+        if request.image_size and isinstance(layout, DetectionLayout):
+            kind.image_sizes = (request.image_size,) * layout.row_count
         is_default = (timeout_s, priority) == (self._defaults.deadline_s, DEFAULT_PRIORITY)
         if is_default and layout.row_count == 1 and not layout.output_s:
             kind.route = get_route(layout.task_indices)
@@ -291,6 +295,7 @@ class InferenceEndpoint:
             content[0],
             kind,
             None,
+            image_sizes=kind.image_sizes,
         )
         is_pipelined = exchange.reply_index > connection.flushed_count
         if reason := engine.submit(exchange, now_s, layout.output_s, kind.priority, is_pipelined):

@@ -34,6 +34,7 @@ RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
 _CameraName = Annotated[
     str, msgspec.Meta(max_length=CAMERA_NAME_LENGTH_MAX, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")
 ]
+_ImageSide = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 
 _LAYOUT_COUNT_MAX = 256
 _TEMPLATE_COUNT_MAX, _SAME_SIZE_COUNT_MAX = 256, 64  # a template names one route and one camera
@@ -68,6 +69,12 @@ class _RequestParameters(msgspec.Struct, frozen=True, gc=False):
     priority: NonNegativeInt = 0  # 1 is the highest; 0 selects that of the request's tasks
     binary_data_output: bool = False
     camera: _CameraName | NonNegativeInt | None = None
+    image_width: _ImageSide | None = None  # these two are the size before a client's resizing
+    image_height: _ImageSide | None = None
+
+    def __post_init__(self) -> None:
+        if (self.image_width is None) != (self.image_height is None):
+            raise ValueError("expected both image_width and image_height, or neither")
 
 
 class Request(msgspec.Struct, gc=False):
@@ -88,6 +95,12 @@ class Request(msgspec.Struct, gc=False):
     def camera_name(self) -> str:
         camera = self.parameters.camera if self.parameters else None
         return "" if camera is None else str(camera)
+
+    @property
+    def image_size(self) -> tuple[int, int] | None:
+        if (given := self.parameters) and given.image_width and given.image_height:
+            return given.image_width, given.image_height
+        return None
 
 
 class _RawInput(msgspec.Struct, gc=False):
@@ -138,6 +151,7 @@ class RequestKind(msgspec.Struct, gc=False):
     route: int | None = None  # as in `ReplayCore.submit_requests`
     camera: int = 0  # its index, once `record_camera` has succeeded
     recorded_until_s: float = -math.inf  # a later request must call that
+    image_sizes: tuple[tuple[int, int], ...] = ()  # by row; only for a detection task
 
     def record_camera(self, cameras: CameraTable, arrival_s: float) -> bool:
         """Return False if the camera is new, and every index is in use."""
