@@ -6,6 +6,7 @@ quote the URL, except in `strerror`.
 
 import math
 import re
+import ssl
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ import av
 from mirabel.camera.timing import STALE_AGE_S, CaptureClock
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError
+from mirabel.security.tls import create_client_context
 
 _STREAM_SCHEMES = ("rtsp", "rtsps", "http", "https", "tcp", "udp")
 _SCHEME = re.compile(r"([a-zA-Z]+)://")
@@ -38,8 +40,22 @@ class _SourceError(Exception):
     pass
 
 
+def _create_tls_options(ca_file: Path | None) -> dict[str, str]:
+    """PyAV's GnuTLS reads the system's authorities from a path that only some systems have."""
+    if ca_file:
+        create_client_context(ca_file)  # raises `InputError`; FFmpeg would ignore an invalid file
+    path = ca_file or ssl.get_default_verify_paths().cafile
+    return {"tls_verify": "1"} | ({"ca_file": str(path)} if path else {})
+
+
 class VideoSource:
-    def __init__(self, location: str, timeout_s: float, report: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        location: str,
+        timeout_s: float,
+        report: Callable[[str], None],
+        ca_file: Path | None = None,
+    ) -> None:
         """`report` gets a message when a stream fails in a new way, and when it recovers."""
         self._timeout_s = timeout_s
         self._report = report
@@ -50,6 +66,10 @@ class VideoSource:
         self._options = {} if self._is_file else dict(_STREAM_OPTIONS)
         if scheme.startswith("rtsp"):
             self._options["rtsp_flags"] = "prefer_tcp"
+        if scheme in ("https", "rtsps"):
+            self._options |= _create_tls_options(ca_file)
+        elif ca_file:
+            raise InputError("--source-ca-file needs an https or rtsps SOURCE")
         if scheme in _STREAM_SCHEMES:
             self._url = scheme + location[len(scheme) :]
             return
@@ -86,9 +106,27 @@ class VideoSource:
             failure = reason
             time.sleep(next(delays))
 
+    def _open_container(self) -> av.container.InputContainer:
+        """FFmpeg raises EIO for a rejected certificate, and names the cause only in its log."""
+        timeout_s = None if self._is_file else self._timeout_s
+        av.logging.set_skip_repeated(False)
+        with av.logging.Capture(local=False) as records:
+            av.logging.set_level(av.logging.ERROR if "tls_verify" in self._options else None)
+            try:
+                return av.open(self._url, container_options=self._options, timeout=timeout_s)
+            except av.FFmpegError:
+                if any(name == "tls" and "certificate" in text for _, name, text in records):
+                    raise _SourceError(
+                        "its certificate is untrusted, expired or for another host; "
+                        "check --source-ca-file"
+                    ) from None
+                raise
+            finally:
+                av.logging.set_level(None)
+
     def _read_connection(self) -> Iterator[SourceFrame]:
-        timeout_s, opened_at_s = None if self._is_file else self._timeout_s, time.monotonic()
-        with av.open(self._url, container_options=self._options, timeout=timeout_s) as container:
+        opened_at_s = time.monotonic()
+        with self._open_container() as container:
             if (stream := container.streams.best("video")) is None or not stream.cctx:
                 raise _SourceError("it has no video stream that can be decoded")
             self._is_snapshot = container.format.name.endswith(("_pipe", "image2"))

@@ -36,6 +36,10 @@ def relay_video(
     ca_file: Annotated[
         Path | None, typer.Option(help="The authority of an https box. Default: the system's.")
     ] = None,
+    source_ca_file: Annotated[
+        Path | None,
+        typer.Option(help="The authority of an https or rtsps SOURCE. Default: the system's."),
+    ] = None,
     timeout_s: Annotated[
         float,
         typer.Option(
@@ -60,7 +64,7 @@ def relay_video(
     def report(message: str) -> None:
         print(f"camera {camera_name}: {message}", file=sys.stderr, flush=True)
 
-    video = VideoSource(source, timeout_s, report)
+    video = VideoSource(source, timeout_s, report, source_ca_file)
     box = BoxClient(box_url, ca_file, task, timeout_s)
     FrameRelay(
         video, box, {"camera": camera_name, "priority": priority}, frames_per_s, report

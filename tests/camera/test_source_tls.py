@@ -1,0 +1,79 @@
+"""The verification of an https or rtsps source's certificate."""
+
+import contextlib
+import socketserver
+import ssl
+
+import pytest
+
+from mirabel.camera.source import VideoSource
+from mirabel.security.certificates import create_authority, issue_certificate
+from tests.support.commands import run_command
+from tests.support.videos import PASSWORD, run_thread
+
+
+class _ReportedError(Exception):
+    pass
+
+
+def raise_report(message):
+    raise _ReportedError(message)
+
+
+@contextlib.contextmanager
+def run_tls_server(directory, host):
+    """Yield its port and the requests that it has read. It writes its authority to `ca.pem`."""
+    authority, requests = create_authority("test"), []
+    pair = issue_certificate(authority, "camera", [host])
+    (directory / "ca.pem").write_bytes(authority.certificate_pem)
+    (directory / "camera.pem").write_bytes(pair.certificate_pem + pair.key_pem)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / "camera.pem")
+
+    def read_request(connection, *_):
+        with contextlib.suppress(OSError), context.wrap_socket(connection, True) as stream:
+            if request := stream.recv(4096):
+                requests.append(request)
+
+    def serve_requests(stop):
+        while not stop.is_set():
+            server.handle_request()
+
+    with socketserver.TCPServer(("127.0.0.1", 0), read_request) as server:
+        server.timeout = 0.02
+        with run_thread(serve_requests):
+            yield server.server_address[1], requests
+
+
+@pytest.mark.parametrize("scheme", ["https", "rtsps"])
+@pytest.mark.parametrize(
+    ("host", "trust", "is_accepted"),
+    [
+        ("127.0.0.1", None, False),
+        ("other.test", "option", False),
+        ("127.0.0.1", "option", True),
+        ("127.0.0.1", "system", True),
+    ],
+)
+def test_only_a_verified_source_gets_a_request(
+    tmp_path, monkeypatch, scheme, host, trust, is_accepted
+):
+    with run_tls_server(tmp_path, host) as (port, requests):
+        if trust == "system":
+            monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "ca.pem"))
+        url = f"{scheme}://admin:{PASSWORD}@127.0.0.1:{port}/door"
+        options = {"ca_file": tmp_path / "ca.pem"} if trust == "option" else {}
+        with pytest.raises(_ReportedError) as error:
+            next(VideoSource(url, 30.0, raise_report, **options).generate_frames())
+    assert bool(requests) == is_accepted
+    assert ("--source-ca-file" in str(error.value)) != is_accepted
+    assert PASSWORD not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("scheme", "expected"), [("rtsps", "cannot load CA certificates"), ("rtsp", "https or rtsps")]
+)
+def test_unusable_ca_file_is_an_error(scheme, expected):
+    options = ["--box", "invalid", "--id", "a", "--source-ca-file", __file__]
+    result = run_command("camera", f"{scheme}://127.0.0.1/door", *options, expected_status=2)
+    assert expected in result.stderr
