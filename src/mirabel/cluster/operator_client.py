@@ -271,8 +271,11 @@ class OperatorClient:
         record_setting()
         return state
 
-    def roll_back(self, version: int, accept_small_steps: bool = False) -> FleetState:
-        path = f"/v1/admin/rollback/{version}" + "?accept_small_steps=true" * accept_small_steps
+    def roll_back(
+        self, version: int, accept_small_steps: bool = False, force: bool = False
+    ) -> FleetState:
+        query = ["accept_small_steps=true"] * accept_small_steps + ["force=true"] * force
+        path = f"/v1/admin/rollback/{version}?{'&'.join(query)}".rstrip("?")
         reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
         return msgspec.json.decode(reply, type=FleetState)
 

@@ -7,7 +7,7 @@ POST /v1/admin/rollout/{advance|abort}       FleetState; advance takes `from=VER
 POST /v1/admin/promote                       Publication
 POST /v1/admin/gate-data[?new_tasks=true]    an .npz dataset -> GateData
 
-Publish and promote take `force=true`. Revisions are as in `mirabel.wire.operator`.
+Publish, promote and rollback take `force=true`. Revisions are as in `mirabel.wire.operator`.
 """
 
 from mirabel.common.structs import Message

@@ -24,3 +24,24 @@ async def test_detection_task_needs_force_only_if_an_old_box_would_get_it(tmp_pa
             await run_command(replica, "promote")
         await send_report(replica, "box-b", model_format=4)
         assert (await run_command(replica, "promote"))["version"] == 3
+
+
+async def test_rollback_to_a_detection_task_needs_force_only_if_an_old_box_would_get_it(tmp_path):
+    model, path = load_model(SPEC), tmp_path / "published"
+    first = model.replace_tasks(SPEC.tasks[:1])
+    path.write_bytes(model.serialize(model.initialize_weights(1)))
+    async with run_embedded_replica(tmp_path, spec=first.spec) as replica:
+        await run_command(replica, "publish", path, "--canary", "depot=north")
+        await run_command(replica, "promote")
+        await send_report(replica, "box-b", model_format=3)
+        await run_command(replica, "rollback", 1)
+        await run_command(replica, "rollback", 2)  # box-b lacks the canary's tag
+        with pytest.raises(OperationError, match=r"older release \(1, such as box-b\).*--force"):
+            await run_command(replica, "rollback", 3)
+        await run_command(replica, "rollback", 3, "--force")
+        await run_command(replica, "rollback", 1)
+        await run_command(replica, "tag", "box-b", "depot=north")
+        with pytest.raises(OperationError, match="older release"):
+            await run_command(replica, "rollback", 2)
+        await send_report(replica, "box-b", model_format=4)
+        assert (await run_command(replica, "rollback", 3))["model"]["version"] == 8

@@ -125,7 +125,9 @@ def list_versions(
 @application.command("rollback", rich_help_panel=_PANEL)
 def roll_back(
     version: VersionArgument,
-    _force: Annotated[bool, typer.Option("--force", hidden=True)] = False,  # for older scripts
+    force: Annotated[
+        bool, typer.Option("--force", help="Roll back although older boxes cannot load VERSION.")
+    ] = False,
     accept_small_steps: Annotated[
         bool,
         typer.Option(
@@ -139,7 +141,7 @@ def roll_back(
 ) -> None:
     """Commit the weights of VERSION again, under a new and higher version."""
     client = create_operator_client(data_dir, config)
-    _print_fleet_state(client.roll_back(version, accept_small_steps), json)
+    _print_fleet_state(client.roll_back(version, accept_small_steps, force), json)
 
 
 @application.command("freeze", rich_help_panel=_PANEL)

@@ -18,18 +18,20 @@ from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange, RolloutPlan
+from mirabel.coordinator.protocol.records import StoredModel
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     DETECTION_FORMAT,
     INT8_METADATA,
+    decode_description,
     decode_metadata,
 )
 from mirabel.learning.model.quality import Assessment
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import GateData, Publication
-from mirabel.wire.rollouts import parse_stages
+from mirabel.wire.rollouts import ROLLOUT_TAG, parse_stages
 
 
 class PublishingRoutes:
@@ -90,8 +92,30 @@ class PublishingRoutes:
         if not parse_parameter("accept_small_steps", is_accepted, bool):
             head, _ = await self._replica.head_store.read_existing_head()
             await self._small_steps.check_rollback(head, version, list_active_box_ids(self._node))
+        if not _parse_force(request):
+            await self._check_rollback_format(version)
         await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
+
+    async def _check_rollback_format(self, version: int) -> None:
+        """Refuse to restore a stable or canary detection task to boxes that cannot load it."""
+        head, _ = await self._replica.head_store.read_existing_head()
+        old = (await self._replica.archive.read_catalog(head)).find_version(version)
+        details = await self._replica.versions.read_details(head.current)
+        tasks = self._node.aggregator.get_model(details.tasks).spec.tasks
+        if old is None or any(task.kind == "detection" for task in tasks):
+            return
+        canaries = {
+            x.canary_tag: x for x in old.variants if x.canary_tag not in (None, ROLLOUT_TAG)
+        }
+        for tag, model in ((None, old), *canaries.items()):
+            if (defect := self._describe_old_boxes(tag)) and await self._has_detection_task(model):
+                raise CommandRefusedError(f"{defect}, or pass --force to go ahead")
+
+    async def _has_detection_task(self, model: StoredModel) -> bool:
+        content = await self._replica.archive.read_blob(model.model)
+        description = await asyncio.to_thread(decode_description, content)
+        return description is not None and any(x.kind == "detection" for x in description.tasks)
 
     async def _post_rollout_step(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
@@ -142,32 +166,34 @@ class PublishingRoutes:
         )
 
     def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
-        is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
-        tag = _parse_canary_tag(request)
+        is_forced, tag = _parse_force(request), _parse_canary_tag(request)
 
         def check_change(assessment: Assessment) -> None:
-            if assessment.adopts_detection and (box_ids := self._list_old_boxes(tag)):
-                defect = (
-                    f"boxes of an older release ({len(box_ids):,}, such as {min(box_ids)}) cannot "
-                    "load a detection task, so they would serve their present version until they "
-                    "restart, and then none; upgrade them first, or publish to a --canary"
-                )
+            if assessment.adopts_detection and (defect := self._describe_old_boxes(tag)):
+                defect += ", or publish to a --canary"
                 assessment = assessment._replace(defects=[*assessment.defects, defect])
             _check_assessment(is_forced, allows_int8, assessment)
 
         return check_change
 
-    def _list_old_boxes(self, tag: str | None) -> list[str]:
-        """Return those that would be offered a model with a detection task, and cannot load it."""
+    def _describe_old_boxes(self, tag: str | None) -> str | None:
+        """Describe those that would be offered a detection task, and cannot load it."""
         telemetry, entries = self._node.monitor.telemetry, self._node.registry.entries
         name, _, value = (tag or "").partition("=")
-        return [
+        box_ids = [
             box_id
             for box_id in list_active_box_ids(self._node)
             if not tag or (box_id in entries and entries[box_id].tags.get(name) == value)
             if (report := telemetry.get_report(telemetry.indices[box_id]))
             and report.model_format < DETECTION_FORMAT
         ]
+        if not box_ids:
+            return None
+        return (
+            f"boxes of an older release ({len(box_ids):,}, such as {min(box_ids)}) cannot load a "
+            "detection task, so they would serve their present version until they restart, and "
+            "then none; upgrade them first"
+        )
 
     async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()
@@ -185,6 +211,10 @@ def _check_assessment(is_forced: bool, allows_int8: bool, assessment: Assessment
         )
     if causes and not is_forced:
         raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
+
+
+def _parse_force(request: web.Request) -> bool:
+    return bool(parse_parameter("force", request.query.get("force", "false"), bool))
 
 
 def _parse_canary_tag(request: web.Request) -> str | None:
