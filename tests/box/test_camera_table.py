@@ -4,7 +4,7 @@ import pytest
 from mirabel.box.cameras import REPLACEMENT_TIMEOUT_S, CameraTable
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
-from mirabel.learning.variants.cameras import NAMED_CAMERA_COUNT_MAX
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERA_COUNT_MAX
 from tests.support.serving import create_images, encode_inference, run_server_process
 from tests.support.waiting import wait_until
 
@@ -61,3 +61,22 @@ def test_two_cameras_of_one_route_get_different_models(tmp_path):
         replies = [send_frame(f"c{index}") for index in range(NAMED_CAMERA_COUNT_MAX - 1)]
         assert [reply.status for reply in replies[-2:]] == [200, 400]
         assert "32 other cameras" in replies[-1].document["error"]
+
+
+def test_camera_of_the_all_route_is_the_same_after_a_task_is_added(tmp_path):
+    spec, path = ModelSpec(TASKS), tmp_path / "published"
+    model = Model(ModelSpec((*TASKS, TaskSpec("seats", 3))))
+    path.write_bytes(model.serialize(model.initialize_weights(2)))
+    with run_server_process(tmp_path, spec=spec) as server:
+        state = server.shared_state
+
+        def list_cameras_after_requests():
+            for images, status in ((create_images(1), 200), (create_images(1)[:, :5], 400)):
+                request = encode_inference(images, "/v2/models/_all/infer")
+                assert server.send_request(request).status == status
+            return [item.camera for item in state.cameras.list_cameras()]
+
+        assert list_cameras_after_requests() == [ALL_TASKS_CAMERA]
+        state.announce_model(2, path)
+        wait_until(lambda: state.get_serving_version() == 2)
+        assert list_cameras_after_requests() == [ALL_TASKS_CAMERA]

@@ -71,10 +71,12 @@ class CameraTable:
 
     # Called in the server.
 
-    def record_request(self, name: str, task_indices: tuple[int, ...], now_s: float) -> int | None:
+    def record_request(
+        self, name: str, task_indices: tuple[int, ...], now_s: float, is_for_all_tasks: bool = False
+    ) -> int | None:
         """Return the request's camera, or `None` if `name` is new and every index is in use."""
         if not name:
-            camera: int | None = get_route_camera(task_indices)
+            camera: int | None = get_route_camera(task_indices, is_for_all_tasks)
         elif camera := self._cameras_by_name.get(name) or self._add_camera(name, now_s):
             for task_index in task_indices:
                 self._task_masks[camera] |= 1 << task_index

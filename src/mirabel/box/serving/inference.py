@@ -210,7 +210,7 @@ class InferenceEndpoint:
             request = yield from parse_request(memoryview(body)[:json_bytes])
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
-        images = None
+        images, is_for_all_tasks = None, decoder.selects_all_tasks(request)
         try:
             layout = decoder.get_layout(request)
             if route.head.is_compressed:
@@ -220,13 +220,14 @@ class InferenceEndpoint:
                 images, inputs = (yield from self._open_images(inputs)), b""
         except HttpError:
             cameras, name = self._engine.cameras, request.camera_name
-            camera = cameras.record_request(name, decoder.task_indices, arrival_s)
+            camera = cameras.record_request(name, decoder.task_indices, arrival_s, is_for_all_tasks)
             if camera is not None:
                 cameras.record_failure(camera, arrival_s)
             raise
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
         kind = self._describe_request(request, layout)
+        kind.is_for_all_tasks = is_for_all_tasks
         is_current = decoder.model is self.get_model()
         is_plain = images is None and not route.head.is_compressed and is_current
         is_plain &= not kind.image_sizes  # the intake of templates does not copy them

@@ -20,7 +20,7 @@ from mirabel.box.serving.inputs import (
     split_files,
 )
 from mirabel.box.serving.jobs import Steps
-from mirabel.box.serving.outputs import Layout, Output, list_outputs
+from mirabel.box.serving.outputs import ALL_TASKS, Layout, Output, list_outputs
 from mirabel.common.structs import NonNegativeInt
 from mirabel.learning.datasets.images import is_image_shape
 from mirabel.learning.model.model import Model
@@ -152,10 +152,13 @@ class RequestKind(msgspec.Struct, gc=False):
     camera: int = 0  # its index, once `record_camera` has succeeded
     recorded_until_s: float = -math.inf  # a later request must call that
     image_sizes: tuple[tuple[int, int], ...] = ()  # by row; only for a detection task
+    is_for_all_tasks: bool = False
 
     def record_camera(self, cameras: CameraTable, arrival_s: float) -> bool:
         """Return False if the camera is new, and every index is in use."""
-        camera = cameras.record_request(self.camera_name, self.layout.task_indices, arrival_s)
+        camera = cameras.record_request(
+            self.camera_name, self.layout.task_indices, arrival_s, self.is_for_all_tasks
+        )
         if camera is not None:
             self.camera, self.recorded_until_s = camera, arrival_s + _CAMERA_RECORD_INTERVAL_S
         return camera is not None
@@ -221,6 +224,10 @@ class RequestDecoder:
         spec, parameters = self.model.spec, _InputParameters(byte_count)
         tensor = _Input(spec.input_name, (1, *spec.input_shape), spec.input_datatype, parameters)
         return Request((tensor,), parameters=_RequestParameters(binary_data_output=True))
+
+    def selects_all_tasks(self, request: Request) -> bool:
+        """Return whether `request` would also be for a task that is added later."""
+        return self.model_name == ALL_TASKS and not request.outputs
 
     def get_layout(self, request: Request) -> Layout:
         tensor = request.inputs[0]

@@ -9,6 +9,6 @@ CAMERA_NAME_LENGTH_MAX = 64
 SAMPLE_INTERVAL_S = 0.04  # at most one frame of a camera is sampled in this time
 
 
-def get_route_camera(task_indices: tuple[int, ...]) -> int:
-    """Return the camera of a request that names none."""
-    return task_indices[0] if len(task_indices) == 1 else ALL_TASKS_CAMERA
+def get_route_camera(task_indices: tuple[int, ...], is_for_all_tasks: bool) -> int:
+    """Return the camera of a request that names none. It must not change if a task is added."""
+    return ALL_TASKS_CAMERA if is_for_all_tasks or len(task_indices) != 1 else task_indices[0]
