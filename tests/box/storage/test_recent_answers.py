@@ -10,33 +10,24 @@ def create_request(index, frame):
 
 
 def play_surge(get_delay_s, duration_s):
-    """Return the peak bytes, and the times of the labels that found no frame."""
+    """Return the times of the labels that found no frame."""
     model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(96, 96, 3)))
     answers, frame = create_recent_answers(model, None, 120), bytes(96 * 96 * 3)
-    peak_bytes, missed_times_s = 0, []
+    missed_times_s = []
     for index in range(250 * duration_s):
         answers.add_requests([create_request(index, frame)], now_s := index / 250)
-        peak_bytes = max(peak_bytes, answers.byte_count)
         labelled_index = index - round(250 * get_delay_s(now_s))
         if labelled_index >= 0 and not answers.find_by_token(b"%d" % labelled_index):
             missed_times_s.append(now_s)
-    return peak_bytes, missed_times_s
-
-
-@pytest.mark.parametrize(("delay_s", "megabytes_max"), [(1, 20), (10, 135)])
-def test_memory_follows_the_delay_of_the_labels(delay_s, megabytes_max):
-    peak_bytes, missed_times_s = play_surge(lambda _: delay_s, 60)
-    assert peak_bytes < 1e6 * megabytes_max
-    assert not missed_times_s
+    return missed_times_s
 
 
 def test_labels_that_slow_down_gradually_all_match():
-    assert not play_surge(lambda now_s: now_s / 4, 100)[1]
+    assert not play_surge(lambda now_s: now_s / 4, 100)
 
 
-def test_one_label_that_finds_no_frame_restores_the_whole_size():
-    _, missed_times_s = play_surge(lambda now_s: 1 if now_s < 30 else 20, 70)
-    assert 30 <= min(missed_times_s) <= max(missed_times_s) < 30 + 20
+def test_labels_whose_delay_jumps_all_match():
+    assert not play_surge(lambda now_s: 1 if now_s < 30 else 20, 70)
 
 
 def test_the_default_size_keeps_a_surge_of_colour_frames_for_labels_that_are_20_s_late():

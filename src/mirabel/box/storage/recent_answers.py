@@ -25,8 +25,7 @@ _DEFAULT_ROW_COUNT = 40_000
 _DEFAULT_ID_AND_ANSWER_BYTES = 64
 _DEFAULT_BYTES_MIN = 16 << 20
 _DEFAULT_BYTES_MAX = 256 << 20
-# By default, what exceeds so many rows is kept for this multiple of the longest delay of a label.
-_RETAINED_ROW_COUNT, _DELAY_FACTOR = 600, 1.5
+_DELAY_FACTOR = 1.5  # the sample should last for this multiple of the longest delay of a label
 
 
 class AnsweredRequest(msgspec.Struct, gc=False):
@@ -50,9 +49,9 @@ class AnsweredRequest(msgspec.Struct, gc=False):
         return self.answers[start : start + self.row_count]
 
 
-def _compute_bytes(model: Model, row_count: int) -> int:
+def _compute_default_bytes(model: Model) -> int:
     row_bytes = model.spec.input_bytes + _REQUEST_OVERHEAD_BYTES + _DEFAULT_ID_AND_ANSWER_BYTES
-    return min(max(row_count * row_bytes, _DEFAULT_BYTES_MIN), _DEFAULT_BYTES_MAX)
+    return min(max(_DEFAULT_ROW_COUNT * row_bytes, _DEFAULT_BYTES_MIN), _DEFAULT_BYTES_MAX)
 
 
 @dataclass(slots=True)
@@ -72,18 +71,15 @@ class _Generation:
 
 
 class RecentAnswers:
-    """Eviction drops the oldest generation: above `bytes_max`, or once no label is that late.
+    """Eviction drops the oldest generation.
 
     If labels come later than the memory lasts, those of a sample of the frames still match. A
     unique id decides whether a request is in the sample, so all requests for its frame are alike.
     """
 
-    def __init__(self, bytes_max: int, timeout_s: float, retained_bytes: float = math.inf) -> None:
-        """`retained_bytes` are kept until `timeout_s`, however promptly labels come."""
-        self._retained_bytes = retained_bytes
+    def __init__(self, bytes_max: int, timeout_s: float) -> None:
         self._now_s = 0.0
         self._delay_min_s, self._delay_max_s = math.inf, -math.inf  # of the labels that matched
-        self._has_missed_label = False
         self._bytes_max = bytes_max
         self._timeout_s = timeout_s
         # Both have the newest first. The second holds what is left of evicted generations.
@@ -140,24 +136,14 @@ class RecentAnswers:
             delay_s = self._now_s - requests[-1].answered_at_s
             self._delay_min_s = min(self._delay_min_s, delay_s)
             self._delay_max_s = max(self._delay_max_s, delay_s)
-        else:
-            self._has_missed_label = True
         return requests
 
     def _limit_bytes(self) -> None:
         """Evict what exceeds the limits, and find how far the newest generation may grow."""
         generations, needed_s = self._generations, _DELAY_FACTOR * self._delay_max_s
-        while (
-            not self._has_missed_label
-            and len(generations) > 1
-            and 0 <= needed_s < self._now_s - generations[-2].started_at_s
-            and _count_bytes(generations) > self._retained_bytes
-        ):
-            generations.pop()
         while (free_bytes := self._bytes_max - self.byte_count) < 0:
             self._evict_oldest(needed_s)
-        generation_bytes = min(self._bytes_max, max(self._retained_bytes, self.byte_count))
-        generation_bytes *= (1 - _SAMPLE_BYTES_FRACTION) / _GENERATION_COUNT
+        generation_bytes = self._bytes_max * (1 - _SAMPLE_BYTES_FRACTION) / _GENERATION_COUNT
         self._open_bytes = min(self._newest.byte_count + free_bytes, generation_bytes)
         if self._newest.byte_count >= generation_bytes or not generations:
             self._newest, self._open_until_s = _Generation(-math.inf), -math.inf
@@ -182,11 +168,8 @@ class RecentAnswers:
 
 
 def create_recent_answers(model: Model, bytes_max: int | None, timeout_s: float) -> RecentAnswers:
-    """Without `bytes_max`, the size follows the model's input and the delay of the labels."""
-    if bytes_max:
-        return RecentAnswers(bytes_max, timeout_s)
-    bytes_max = _compute_bytes(model, _DEFAULT_ROW_COUNT)
-    return RecentAnswers(bytes_max, timeout_s, _compute_bytes(model, _RETAINED_ROW_COUNT))
+    """Without `bytes_max`, the size follows the model's input."""
+    return RecentAnswers(bytes_max or _compute_default_bytes(model), timeout_s)
 
 
 def _count_bytes(generations: deque[_Generation]) -> int:
