@@ -69,7 +69,7 @@ The rest is examples, requests that wait for labels, and BLAS buffers.
 
 ## A ResNet-18 box
 
-**Problem.** A study measured a peak of 1,150 MB, and the target was 700. [The last changes](#below-the-frame-store) reached about that.
+**Problem.** A study measured a peak of 1,150 MB, and the target was 700. **It is still missed: 938 MB.** [One change](#below-the-frame-store) reached 718, but lost labels.
 
 **Method.** `benchmarks/box/peak_memory.py`: one `mirabel box` on two cores, ResNet-18 at 96 px in INT8, 250 frames/s for 50 s,
 labels for a fifth, rounds of 15 s. It counts the libraries' 138 MB in full, as a bus would, and gave 1,431 and 1,434 MB
@@ -114,8 +114,8 @@ huge pages nothing changed. A boot peaks at 735-760 MB, since each child holds f
 
 **A wrong belief:** the trainer did import SymPy, through `FlopCounterMode`. The test that watched for it never counted operations.
 
-**The frame store** keeps 600 rows, and beyond those a frame for 1.5 times the longest delay of a label. It uses its whole size until the first label, and after any label that finds no frame.
-So a box loses labels at most once, when their delay rises abruptly during a surge. A box with no labels still fills the store.
+**The frame store's part was undone** ([patch](alternatives/frames_follow_label_delay.patch), against 8899f03d), and the peak is 938 MB without it (one run). It kept 600 rows, and beyond those a frame for 1.5 times the longest delay of a label. It used its whole size until the first label, and after any label that finds no frame.
+When the delay jumped from 1 to 20 s in a surge, labels found no frame for up to 20 s, although they came within `label_timeout_s`. Labels are scarcer than memory, and a box with none filled the store anyway.
 
 | Option | Why not |
 | --- | --- |

@@ -3,6 +3,39 @@
 **Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
 [The manual](../docs/performance.md#1000-boxes) has the command. This entry has every series, the latest first.
 
+## Floods, and memory that was never touched
+
+The manual has the series of 8899f03d against 0.4.0, and the six floods of 4a46f38b. These single floods, with the leader killed, came before them.
+
+| Commit | Change since the row above | Run in its virtual machine | Counted | Commit, s | Late | Withheld in the surge |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3645439e | `surge_and_flood` without early commits | Second | 836 | 17.0 | 0 | 0.6% |
+| b1888277 | A starved agent uploads after the round's end | First | 1,000 | 16.5 | 1,607 | 2.5% |
+| b1888277 | conda-forge's Python 3.13 | Second | 1,000 | 14.4 | 0 | 0.2% |
+| d95ea3ec | Python 3.11, every directory in memory | After other benchmarks | 1,000 | 47.3 | 105,952, and 16,783 lost | 4.4% |
+| a25399e1 | On disk; four gateway processes a replica, and copies only to a majority; a profiler on 20 agents | First | 1,000 | 11.5 | 998 | 1.9% |
+| a25399e1 | No profiler | Second | 1,000 | 3.6 | 0 | 0.9% |
+
+**Two wrong guesses.** I blamed the CPU, but with Python 3.13 a fifth of it was idle and the commit was as late. Then the disk, which writes 1.8 GB/s.
+A replica on loopback had one process, which takes 50 to 100 uploads a second.
+
+**A virtual machine's first run is slower,** probably since the host backs each page at its first touch. Agents took 72 to 83 µs per answer before the round's end
+in a first run, and 29 to 32 in the second. Their profile was mostly lines that fill a new array. Encoding a late trainer's step in place, quantising in blocks and storing the update without
+a copy took 5,113 page faults to 1,803, and 27 ms to 22, for the same bytes. The next first run committed in 4.0 s; other changes came with it.
+The first second of each first run had 826 to 1,394 late requests. A server's first request takes about 140 page faults and 2.8 ms, against 1.3. A request to itself at boot should move that cost, and is not built.
+
+**The interpreter matters.** This Python 3.11 has no profile-guided optimization. In second runs, servers took 160 µs with it and 16% of the CPU was idle; with 3.13, 134 µs and 31% (different commits). 0.4.0 would gain too.
+
+**Confining each box to a group of cores** was tried within one run, for 10 s at a time, while 1 to 7% was withheld. It saves under a tenth, and refuses more, so it was not built.
+
+| Cores in a group | 32 | 8 | 4 | 2 | 1 |
+| --- | --- | --- | --- | --- | --- |
+| Server's µs per answer | 181-205 | 171-192 | 172-188 | 177 | 195 |
+| Refused, % | 0.1-3.2 | 0.7-2.1 | 1.6-5.7 | 13 | 31 |
+
+**Other workloads, on 3645439e, once each.** `uneven_surges` had none late of 10.0 million and 2.5% refused; servers took 146 µs, 8.5% was idle and 0.25% withheld. `peak_rate` offered 201,000/s,
+and goodput fell from 143,000/s to 93,000 with under 0.1% withheld. The servers and the generator took 140 µs for each offered request, of the 160 that the machine has.
+
 ## 30856649 and 0.4.0
 
 `surge_and_flood` ran with 1,000 real boxes and 9.45 million requests on 32 EPYC vCPUs, in this order. eedcd8e is 0.4.0. 30856649 lost no request.
