@@ -6,7 +6,7 @@
 
 **Cause.** Raft's heartbeats still arrived regularly, so no election started. Every read of the two healthy replicas passed through the leader, and timed out.
 
-**Fix.** Such a leader [transfers the leadership](../src/mirabel/coordinator/consensus/README.md#a-leader-with-a-slow-link) to a peer with much faster links.
+**Fix.** Such a leader [transfers the leadership](../src/mirabel/coordinator/consensus/README.md#other-rules) to a peer with much faster links.
 In one run each, the same minute then had 4 commits and 79 receipts at 350 ms, and 4 and 104 at 200 ms. A round trip of 400 ms between all replicas caused no transfer.
 
 **Cost.** Each member answers one more status request a second, and the leader one more read. The replicas have a new route, `round-trip`;
