@@ -1,5 +1,9 @@
 # The whole fleet: 6,000 real boxes
 
+**The question for 0.5.0**, which one machine cannot answer, since 1,000 real boxes fill 32 cores. How few machines hold 6,000? With real agents behind
+lossy links, does every round commit within 5 s, also when the leader loses power during the uploads? Is any request late outside a stall of its
+server's own core? What breaks first when more boxes surge?
+
 One run of d4db94e. [The run](#the-run) has the method and the figures.
 
 | Goal | Result |

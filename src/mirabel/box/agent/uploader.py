@@ -36,7 +36,7 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Directive
-from mirabel.wire.client import RefusedError, UnavailableError, Upload
+from mirabel.wire.client import RefusedError, UnavailableError, Upload, find_receipt
 
 logger = logging.getLogger(__name__)
 
@@ -225,7 +225,8 @@ class Uploader:
                         break
             await asyncio.sleep(backoff_s)
         details = {"round": upload.round, "state": status.state, "reason": status.reason}
-        logger.info("upload_verdict", extra=details)
+        receipt = find_receipt(upload, status)
+        logger.info("upload_verdict", extra=details | {"receipt": receipt and receipt.digest})
         previous = self.machine.used_labels
         self.perform_effects(self.machine.accept_status(upload, status))
         if (used := self.machine.used_labels) != previous:

@@ -1,6 +1,7 @@
 """Combines the parts of a run on several machines into one history."""
 
 import contextlib
+import re
 import shutil
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -15,6 +16,7 @@ from mirabel.common.errors import InputError
 from mirabel.common.structs import Digest, Identifier, NonNegativeFloat, Settings
 from mirabel.common.toml_files import read_toml
 from mirabel.harness.history.events import (
+    AcceptanceObservation,
     Event,
     EventWriter,
     Injection,
@@ -38,6 +40,7 @@ class ExternalFault(Settings, frozen=True, kw_only=True):
     start_time: NonNegativeFloat  # Unix time, read before the fault
     end_time: NonNegativeFloat  # read once the nodes accept connections again
     disk: Literal["kept", "empty", "old"] = "kept"
+    target: Literal["box", "trainer"] = "box"  # for the boxes in `nodes`
 
     def __post_init__(self) -> None:
         if self.end_time < self.start_time:
@@ -55,7 +58,12 @@ class _LogEntry(msgspec.Struct, tag_field="event"):
 
 class _UploadEntry(_LogEntry, tag="upload_result"):
     round: int
-    digest: Digest
+    result: str
+
+
+class _VerdictEntry(_LogEntry, tag="upload_verdict"):
+    round: int
+    receipt: Digest | None
 
 
 class _TrafficEntry(_LogEntry, tag="round_traffic"):
@@ -63,7 +71,8 @@ class _TrafficEntry(_LogEntry, tag="round_traffic"):
     received_bytes: int = 0
 
 
-_LOG_DECODER = msgspec.json.Decoder(_UploadEntry | _TrafficEntry)
+_LOG_DECODER = msgspec.json.Decoder(_UploadEntry | _VerdictEntry | _TrafficEntry)
+_LOG_EVENT_PATTERN = re.compile(rb'"event":"(upload_result|upload_verdict|round_traffic)"')
 
 
 def merge_parts(
@@ -140,7 +149,7 @@ def _read_faults(path: Path, run: RunInfo, start_time: float) -> Iterator[Inject
                 f"the run, which started at Unix time {start_time}"
             )
         if boxes := tuple(box_indices[node] for node in fault.nodes if node in box_indices):
-            yield msgspec.structs.replace(injection, box_indices=boxes)
+            yield msgspec.structs.replace(injection, target=fault.target, box_indices=boxes)
         if replicas := tuple(node for node in fault.nodes if node in replica_ids):
             yield msgspec.structs.replace(injection, target="coordinator", replica_ids=replicas)
 
@@ -151,7 +160,7 @@ def _read_box_log(path: Path, box_indices: dict[str, int], start_time: float) ->
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     for line_number, line in enumerate(lines, 1):
-        if b'"result":"uploaded"' not in line and b'"event":"round_traffic"' not in line:
+        if not _LOG_EVENT_PATTERN.search(line):
             continue
         try:
             entry = _LOG_DECODER.decode(line[line.rfind(b'{"time"') :])
@@ -159,8 +168,12 @@ def _read_box_log(path: Path, box_indices: dict[str, int], start_time: float) ->
             raise InputError(f"{path}: line {line_number}: {error}") from None
         time_s = entry.time.timestamp() - start_time
         if isinstance(entry, _UploadEntry):
-            receipt = Receipt(entry.round, entry.node, entry.digest)
-            yield ReceiptObservation(time_s=time_s, receipt=receipt)
+            if entry.result == "uploaded":
+                yield AcceptanceObservation(time_s=time_s, round=entry.round, box_id=entry.node)
+        elif isinstance(entry, _VerdictEntry):
+            if entry.receipt is not None:
+                receipt = Receipt(entry.round, entry.node, entry.receipt)
+                yield ReceiptObservation(time_s=time_s, receipt=receipt)
         elif entry.node in box_indices:
             yield Transfer(
                 time_s=time_s,
