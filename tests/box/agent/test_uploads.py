@@ -20,6 +20,15 @@ async def test_checkpoint_is_stored_and_uploaded(box, fleet):
     assert bytes(Outbox(box.data_dir).read_upload().payload) == b"final"
 
 
+async def test_log_dates_each_phase_of_a_round_once(box, caplog):
+    caplog.set_level("INFO")
+    await box.boot()
+    await box.send_checkpoint(b"final")
+    await box.wait_for_result(1, "uploaded")
+    phases = ("model_fetched", "round_scheduled", "update_stored", "upload_ended")
+    assert sorted(event for event in caplog.messages if event in phases) == list(phases)
+
+
 @pytest.mark.parametrize(
     ("is_step_pending", "result"), [(False, "nothing_new"), (True, "no_compute")]
 )

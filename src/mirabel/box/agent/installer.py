@@ -199,6 +199,7 @@ class ModelInstaller:
         contents = {file: await self._fetch_unless_intact(file)}
         if stable := planner.find_stable_file(fetch, pointer, time.monotonic()):
             contents[stable] = await self._fetch_unless_intact(stable)
+        logger.info("model_fetched", extra={"version": file.version, "variant": file.variant})
         if await self._store_contents(contents) and was_stored:
             self._context.shared_state.record_repair()
         planner.finish_fetch(fetch)

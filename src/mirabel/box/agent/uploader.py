@@ -35,6 +35,7 @@ from mirabel.learning.model.model import InvalidModelError
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.report_timing import get_report_interval_s
+from mirabel.scheduling.upload_timing import GRACE_MAX_S
 from mirabel.wire.boxes import Directive
 from mirabel.wire.client import RefusedError, UnavailableError, Upload, find_receipt
 
@@ -62,6 +63,7 @@ class Uploader:
         self._timer: asyncio.TimerHandle | None = None
         self._send_task: asyncio.Task[None] | None = None
         self._round_start = (time.monotonic(), context.shared_state.get_serving_s())
+        self._logged_end_time_s = -math.inf
         stored = self._outbox.read_upload()
         was_refused = stored is not None and self._outbox.was_refused(stored)
         if stored is None:  # like a refused update, a header is not sent, and awaits its verdict
@@ -92,6 +94,13 @@ class Uploader:
         now_s = time.monotonic()
         if directive.round != self.machine.key.round:
             self._round_start = (now_s, self._context.shared_state.get_serving_s())
+            self._logged_end_time_s = -math.inf
+        end_time_s = now_s + directive.remaining_s
+        if not directive.frozen and abs(end_time_s - self._logged_end_time_s) > GRACE_MAX_S:
+            self._logged_end_time_s = end_time_s
+            self._log_progress(
+                "round_scheduled", directive.round, remaining_s=directive.remaining_s
+            )
         self.perform_effects(self.machine.accept_directive(directive, now_s))
 
     def perform_effects(self, effects: list[Effect]) -> None:
@@ -118,6 +127,13 @@ class Uploader:
     def cancel_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
+
+    def _log_progress(self, event: str, round_number: int, **values: float) -> None:
+        """Add the device's time since the boot, so that two lines show how it was spent."""
+        state = self._context.shared_state
+        values |= {"serving_s": state.get_serving_s(), "training_s": state.get_training_s()}
+        rounded = {key: round(value, 3) for key, value in values.items()}
+        logger.info(event, extra={"round": round_number, **rounded})
 
     def _handle_timer(self) -> None:
         self.perform_effects(self.machine.handle_timer(time.monotonic()))
@@ -152,7 +168,7 @@ class Uploader:
         self._on_job_change()
 
     async def _store_update(self, key: RoundKey, payload: Bytes, used_labels: UsedLabels) -> None:
-        context = self._context
+        context, start_time_s = self._context, time.monotonic()
         (start, earlier, _), (end, later, _) = self.machine.used_labels, used_labels
         labels = LabelRange(unpack_position(start), unpack_position(end), (earlier, later))
 
@@ -171,6 +187,9 @@ class Uploader:
             logger.error("update_write_failed", extra={"error": str(error)})
             self.perform_effects(self.machine.fail_store(key, "disk_error"))
         else:
+            self._log_progress(
+                "update_stored", key.round, duration_s=time.monotonic() - start_time_s
+            )
             self.perform_effects(self.machine.finish_store(upload, used_labels))
 
     async def _send_upload(self, upload: Upload, expected_s: float, is_repeat: bool) -> None:
