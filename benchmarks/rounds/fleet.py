@@ -91,7 +91,8 @@ class Fleet:
         window = upload_leads_s and tuple(ends_at - lead_s for lead_s in upload_leads_s)
         order = RoundOrder(state.round, state.model.version, ends_at, window, sends_reports)
         pids = [pid for node in self.cluster.read_nodes().coordinators for pid in node.pids[:1]]
-        with ResourceMeter(pids) as meter:
+        generator_pids = [process.pid for process in multiprocessing.active_children()]
+        with ResourceMeter(pids) as meter, ResourceMeter(generator_pids) as generator_meter:
             for connection in self._connections:
                 connection.send(order)
             during_round(ends_at)
@@ -101,7 +102,11 @@ class Fleet:
         manifest = self.operator.list_manifests(state.round - 1)[0]
         self._check_round(manifest, outcomes)
         figures = summarize_outcomes(outcomes, ends_at)
+        start_s = min(item.upload_started_at for item in outcomes)
+        interval_s = (start_s, start_s + figures["uploads_90_percent_s"])
         return figures | {
+            "servers_in_uploads": meter.measure_interval(*interval_s),
+            "generators_in_uploads": generator_meter.measure_interval(*interval_s),
             "counted": len(manifest.updates),
             "server_cpu_s": meter.cpu_s,
             "busiest_main_process_cpu_s": meter.root_cpu_s_max,
@@ -171,11 +176,14 @@ def summarize_outcomes(outcomes, ends_at):
     commit_at = min(item.commit_seen_at for item in outcomes)
     last_download_at = max(item.download_ended_at for item in outcomes)
     latencies_s = [item.upload_ended_at - item.upload_started_at for item in receipts]
+    end_times_s = [item.upload_ended_at - first_upload_at for item in receipts]
     figures = {
         "sent": len(outcomes),
         "receipts": len(receipts),
         "round_s": last_download_at - first_upload_at,
         "uploads_s": last_upload_at - first_upload_at,
+        "uploads_50_percent_s": np.quantile(end_times_s, 0.5),
+        "uploads_90_percent_s": np.quantile(end_times_s, 0.9),
         "commit_after_uploads_s": commit_at - max(ends_at, last_upload_at),
         "commit_after_end_s": commit_at - ends_at,
         "downloads_s": last_download_at - commit_at,

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import psutil
 
 
@@ -72,6 +73,7 @@ class ResourceMeter:
             process for root in self._roots for process in (root, *root.children(recursive=True))
         ]
         self._cpu_ranges = {}
+        self._samples = {process.pid: [] for process in self._processes}
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._sample_until_stopped)
         self.peak_rss_mb = 0.0
@@ -84,6 +86,20 @@ class ResourceMeter:
     def root_cpu_s_max(self):
         ranges = [self._cpu_ranges.get(root.pid, (0.0, 0.0)) for root in self._roots]
         return max(last - first for first, last in ranges)
+
+    def measure_interval(self, start_s, end_s):
+        """Return the busy cores between two times, and those of the busiest root and descendant.
+
+        Each of the two has its cores in all, and its main thread's shares running and runnable.
+        """
+        rates = {}
+        for pid, samples in self._samples.items():
+            times_s, *columns = np.array(samples or [(0, 0, 0, 0)]).T
+            ends = np.array([np.interp((start_s, end_s), times_s, item) for item in columns])
+            rates[pid] = ((ends[:, 1] - ends[:, 0]) / (end_s - start_s)).round(2).tolist()
+        figures = {"cores": round(sum(item[0] for item in rates.values()), 2)}
+        figures["root"] = max(rates.pop(root.pid) for root in self._roots)
+        return figures | ({"descendant": max(rates.values())} if rates else {})
 
     def __enter__(self):
         self._sample_processes()
@@ -102,8 +118,11 @@ class ResourceMeter:
     def _sample_processes(self):
         rss_bytes = 0
         for process in self._processes:
-            with contextlib.suppress(psutil.Error):
+            with contextlib.suppress(psutil.Error, OSError):
                 cpu_s = sum(process.cpu_times()[:2])
                 self._cpu_ranges.setdefault(process.pid, [cpu_s, cpu_s])[1] = cpu_s
                 rss_bytes += process.memory_info().rss
+                times_ns = Path(f"/proc/{process.pid}/schedstat").read_text().split()[:2]
+                sample = (time.monotonic(), cpu_s, *(int(item) / 1e9 for item in times_ns))
+                self._samples[process.pid].append(sample)
         self.peak_rss_mb = max(self.peak_rss_mb, rss_bytes / 1e6)
