@@ -104,6 +104,7 @@ class ScheduledNode(Node):
             for box_id in self._box_ids[key] * item.is_announced:
                 self.guidance.roster.observe_entry(box_id, entry, PERIOD_S + item.reported_s)
         self.is_closing = self.is_awaiting_uploads = False
+        self._uncopied_peer_ids, self.peers.is_responsive = set(), bool
         self._early_round, self._accepting_ids, self._heartbeat_requests = int(is_early), set(), {}
         self._observed_at = self._failed_at = self._returned_at = -math.inf
 

@@ -92,6 +92,7 @@ class Node:
         self.ingest = Ingest(self.replica, self.aggregator, self._spool, self.port)
         self.guidance = GuidanceService(config.fleet, self.aggregator.policy, self.monitor)
         self._unsent, self._unforwarded = (BatchQueues(self.peers.states) for _ in range(2))
+        self._uncopied_peer_ids = set(self.peers.states)  # until one has sent its boxes' reports
         self.leader_id: str | None = None
         self.is_closing = self.is_awaiting_uploads = False
         self._early_round = 0
@@ -194,6 +195,7 @@ class Node:
             now - self._returned_at,
             has_every_replica=len(activities) > len(self.peers.states),
             is_early=self.is_round_early,
+            is_roster_partial=any(map(self.peers.is_responsive, self._uncopied_peer_ids)),
         )
 
     @property
@@ -374,7 +376,11 @@ class Node:
         while not self.peers.is_responsive(peer_id):
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         with contextlib.suppress(UnavailableError):
-            await restore_reports(self.monitor, await self.peers.fetch_last_reports(peer_id))
+            reports = await self.peers.fetch_last_reports(peer_id)
+            await restore_reports(self.monitor, reports)
+            if reports:
+                self._uncopied_peer_ids.clear()
+        self._uncopied_peer_ids.discard(peer_id)
 
     async def follow_leader(self) -> None:
         """Stand for election forever."""

@@ -19,6 +19,7 @@ from mirabel.scheduling.cohorts import Bucket, compute_thresholds
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.scheduling.upload_timing import get_failover_s
+from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 
 # Pacing spreads a round's uploads so that they arrive at no more than these rates, which two
@@ -49,6 +50,7 @@ class GuidanceService:
         self.mismatches = MismatchDetector(fleet)
         self.guidance: TaskGuidance | None = None
         self.roster = Roster()
+        monitor.on_restored_report = self._restore_announcement
         self._thresholds: dict[int, float] = {}
         self._reviewed_s = -math.inf
         self.stable_lead_s = 0.0  # as in `TaskGuidance`
@@ -127,6 +129,10 @@ class GuidanceService:
             self.roster.observe_entry(report.box_id, get_entry(report), now_s)
         for box_id, has_alarm in self._monitor.telemetry.take_alarms():
             self._early_commits.observe_alarm(box_id, has_alarm, now_s)
+
+    def _restore_announcement(self, report: Report, age_s: float) -> None:
+        reported_s = asyncio.get_running_loop().time() - age_s
+        self.roster.observe_entry(report.box_id, get_entry(report), reported_s)
 
     def count_uploaders(self, has_alarm: bool) -> int:
         """Return how many boxes share the window in which uploads are paced."""

@@ -99,6 +99,8 @@ def _merge_reports(
     contents = [bytes(reports[position].report) for position in np.flatnonzero(is_newer).tolist()]
     received = [ReceivedReport(decode_report(item), item) for item in contents]
     telemetry.restore_reports(received, times_s[is_newer])
+    for item, time_s in zip(received, times_s[is_newer].tolist(), strict=True):
+        monitor.on_restored_report(item.report, monitor.clock() - time_s)
     late_times_s = listed_s - np.array([item.late_age_s for item in reports])
     if adopts_reports:
         records["last_late_s"][indices] = np.maximum(records["last_late_s"][indices], late_times_s)

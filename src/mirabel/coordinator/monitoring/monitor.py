@@ -115,6 +115,8 @@ class FleetMonitor:
         self.upload_counts: Counter[str] = Counter()
         self.upload_bytes = 0
         self.list_gateways: Callable[[], tuple[GatewayStatus, ...]] = tuple
+        # It gets each report from before this replica's start, and that report's age.
+        self.on_restored_report: Callable[[Report, float], None] = lambda report, age_s: None
         self._rejections: deque[dict[str, str]] = deque(maxlen=2)
         self._learning_failures: dict[str, str] = {}  # the cause by box, as of the last sample
         self.unrecovered_box_ids: list[str] = []  # those whose drift alarm outlasts the recovery

@@ -59,6 +59,7 @@ class RoundProgress(NamedTuple):
     return_age_s: float  # since this replica's own outage or pause ended
     has_every_replica: bool  # `activities` does, so no upload is unseen
     is_early: bool = False
+    is_roster_partial: bool = False  # this replica has restarted, and is copying a peer's reports
 
     @property
     def has_every_announced_update(self) -> bool:
@@ -110,6 +111,7 @@ class ClosingRule:
         has_queue = any(item.has_queue for item in activities) or (
             is_lagging and not progress.has_every_announced_update
         )
+        has_queue |= progress.is_roster_partial
         if not (missing_ids or has_queue):
             return True
         limit_s = self._limit_s
