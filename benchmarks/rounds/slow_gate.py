@@ -2,8 +2,9 @@
 
     python -m benchmarks.rounds.slow_gate FLEET_DIRECTORY
 
-In each round 300 boxes upload for the stable model when their directive asks, and three with a new
-drift upload 1 s before the end. With `--deviation 0.3` the gate tries and refuses every step.
+In each round 300 boxes upload for the stable model when their directive asks, and three for each
+drift of the first task upload 1 s before the end. With `--deviation 0.3` the gate tries and
+refuses every step.
 """
 
 import argparse
@@ -31,7 +32,7 @@ STABLE_COUNT, DRIFTED_COUNT = 300, 3
 PACING_WINDOW_S = 6.0
 
 
-async def play_round(create_client, operator, model, deviation):
+async def play_round(create_client, operator, model, deviation, drift_count):
     async def send_updates(names, payload, lead_s):
         await asyncio.sleep(end_s - lead_s - time.monotonic())
         for name in names:
@@ -44,11 +45,16 @@ async def play_round(create_client, operator, model, deviation):
     await asyncio.sleep(first.remaining_s / 2)
     directive = await client.send_report(report)
     end_s, lead_s = time.monotonic() + directive.remaining_s, directive.guidance.stable_lead_s
-    bits, scores = CodecSettings().get_update_bits(model.trains_scales), (20,) * model.task_count
+    bits = CodecSettings().get_update_bits(model.trains_scales)
+    scores = (20, *[0] * (model.task_count - 1))
     stable = create_random_update(model, directive.round, bits, deviation)
-    drifted = replace_record(create_random_update(model, 0, bits), drift_scores=scores)
+    drifted = [
+        replace_record(create_random_update(model, 1000 + index, bits), drift_scores=scores)
+        for index in range(drift_count)
+    ]
     await send_updates([f"box-{i}" for i in range(STABLE_COUNT)], stable, lead_s + PACING_WINDOW_S)
-    await send_updates([f"drifted-{i}" for i in range(DRIFTED_COUNT)], drifted, 1.0)
+    for index, payload in enumerate(drifted):
+        await send_updates([f"drifted-{index}-{i}" for i in range(DRIFTED_COUNT)], payload, 1.0)
     while (await client.send_report(report)).round == directive.round:
         await asyncio.sleep(0.02)
     delay_s, manifest = time.monotonic() - end_s, operator.list_manifests(directive.round - 1)[0]
@@ -64,6 +70,7 @@ async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="of `mirabel up --boxes 0`")
     parser.add_argument("--deviation", nargs="+", type=float, default=[1e-4, 0.3], help="by round")
+    parser.add_argument("--drifts", type=int, default=1, help="each founds a variant")
     options = parser.parse_args()
     layout = FleetLayout(options.directory)
     config = read_toml(layout.get_config_file("coordinator-0"), CoordinatorConfig)
@@ -81,7 +88,7 @@ async def main():
         while not operator.list_manifests(first_round - 1):  # it may be nearly over
             await asyncio.sleep(1)
         for deviation in options.deviation:
-            await play_round(create_client, operator, model, deviation)
+            await play_round(create_client, operator, model, deviation, options.drifts)
 
 
 if __name__ == "__main__":

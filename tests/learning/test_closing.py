@@ -1,5 +1,7 @@
 """A close with several models: which variants it founds and evicts, and who may see them."""
 
+import functools
+
 import msgspec
 import numpy as np
 import pytest
@@ -298,6 +300,29 @@ def test_the_gate_says_whether_a_variant_harms_the_other_tasks(factor, is_harmle
     assert result.rejected == {}  # constant features do not stop the refit
 
 
+@pytest.mark.parametrize("pass_duration_s", [0.2, 0.6, 7.0])
+def test_variants_run_only_the_rows_that_fit_in_their_budget(monkeypatch, pass_duration_s):
+    def prepare_counted(*arguments):
+        def compute_features(inputs):
+            row_counts.append(len(inputs))
+            return compute_original(inputs)
+
+        prepared = prepare(*arguments)
+        compute_original, prepared.compute_features = prepared.compute_features, compute_features
+        return prepared
+
+    closer, row_counts = RoundCloser(MODEL, get_policy("dpp"), create_data(300, 1)), []
+    base = create_base({"task_indices": (1,)}, {"task_indices": (1,)})
+    reference = closer.gate.create_reference(WEIGHTS)
+    base = base._replace(table=msgspec.structs.replace(base.table, gate_reference=reference))
+    closer.gate.pass_duration_s, prepare = pass_duration_s, type(MODEL).prepare
+    closer.finish_round = functools.partial(closer.finish_round, variant_budget_s=1.0)
+    monkeypatch.setattr(type(MODEL), "prepare", prepare_counted)
+    result = close_round(closer, base, create_updates("rain", 3, 1) | create_updates("fog", 3, 2))
+    assert 0.75 * 300 / pass_duration_s <= sum(row_counts) <= 300 / pass_duration_s + 4
+    assert [item.is_harmless for item in result.table.variants] == [False, False]
+
+
 def test_a_variant_is_not_harmless_without_gate_data():
     closer = RoundCloser(MODEL, get_policy("dpp"), None)
     result = close_round(closer, create_base({"task_indices": (1,)}), create_updates("rain", 3, 1))
@@ -428,7 +453,7 @@ def test_the_gate_s_reference_starts_again_with_a_new_task_that_has_no_rows():
 def test_the_refit_of_heads_runs_a_bounded_number_of_input_values(monkeypatch):
     value_count = 100 * np.prod(MODEL.spec.input_shape)
     monkeypatch.setattr("mirabel.learning.aggregation.gate._FEATURE_VALUE_COUNT_MAX", value_count)
-    assert 50 <= len(CLOSER.gate.compute_features(WEIGHTS, 0)) <= 100
+    assert 50 <= len(CLOSER.gate.compute_features(WEIGHTS, [0])[0]) <= 100
 
 
 def test_a_variant_offers_an_error_rate_only_once_boxes_have_served_it():
@@ -504,9 +529,9 @@ def test_a_step_that_raises_an_error_is_not_attributed_to_its_longest_update(mon
 
 
 def test_the_refit_of_heads_does_not_depend_on_the_scale_of_the_features(monkeypatch):
-    features, steps = CLOSER.gate.compute_features(WEIGHTS, 0), []
+    features, steps = CLOSER.gate.compute_features(WEIGHTS, [0])[0], []
     for scale in (1, 1e-3):
-        monkeypatch.setattr(CLOSER.gate, "compute_features", lambda *_, s=scale: s * features)
+        monkeypatch.setattr(CLOSER.gate, "compute_features", lambda *_, s=scale: {0: s * features})
         stable = WEIGHTS | {"heads.weight": WEIGHTS["heads.weight"] / scale}
         damaged = stable | {"heads.weight": -stable["heads.weight"]}
         step = compute_head_corrections(MODEL, CLOSER.gate, stable, damaged, (1, 2))

@@ -47,6 +47,8 @@ from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.speed import describe_capacity
 from mirabel.learning.policy.policies import get_policy
 
+# The variants of a whole model may delay a commit by this much, to run the gate's rows.
+VARIANT_BUDGET_S = 1.0
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
 
 
@@ -237,7 +239,7 @@ class ModelAggregator:
             closer = self._load_closer(base.details.architecture, base.known_tasks)
             closer.gate.interruption = interruption
             try:
-                return closer.finish_round(self._decode_base(base), plan, vectors)
+                return closer.finish_round(self._decode_base(base), plan, vectors, VARIANT_BUDGET_S)
             finally:
                 closer.gate.interruption = None
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
 from mirabel.learning.aggregation.gate import ValidationGate, Verdict
-from mirabel.learning.aggregation.head_refitting import compute_head_corrections
+from mirabel.learning.aggregation.head_refitting import REFIT_PASS_COUNT, compute_head_corrections
 from mirabel.learning.aggregation.influence import (
     assign_shards,
     compute_shard_factors,
@@ -178,16 +178,27 @@ class RoundCloser:
         return plan
 
     def finish_round(
-        self, base: BaseVersion, plan: RoundPlan, totals: Mapping[int, FloatArray]
+        self,
+        base: BaseVersion,
+        plan: RoundPlan,
+        totals: Mapping[int, FloatArray],
+        variant_budget_s: float = math.inf,
     ) -> RoundResult:
-        """`totals` has each of `plan.list_sums()`. One step's failure stops no other."""
+        """`totals` has each of `plan.list_sums()`. One step's failure stops no other.
+
+        The variants share `variant_budget_s` for their measurements on the gate's rows.
+        """
         reference = self.gate.create_reference(base.weights[STABLE], base.table.gate_reference)
+        variant_count = sum(item.entry is not None for item in plan.targets.values())
+        pass_count = self.gate.count_passes(variant_budget_s / max(variant_count, 1))
         models, refusals, entries, accuracies = {}, {}, [*plan.revoked], None
         plan = replace(plan, counted=dict(plan.counted))
         for variant, target in plan.targets.items():
             try:
                 total, offset = self._add_shards(base, plan, variant, totals)
-                model, verdict = self._find_step(base, plan, target, total, offset, reference)
+                model, verdict = self._find_step(
+                    base, plan, target, total, offset, reference, pass_count
+                )
             except Exception as error:
                 logger.exception("step_failed", extra={"variant": variant})
                 model, verdict = None, Verdict(f"step_failed: {type(error).__name__}")
@@ -298,11 +309,13 @@ class RoundCloser:
         total: FloatArray,
         offset: FloatArray | float,
         reference: GateReference,
+        pass_count_max: float,
     ) -> tuple[NewModel | None, Verdict]:
         """Return the longest step along `total` that the gate accepts, and the last verdict.
 
         A variant need only be finite, since no gate data describes its drift. The stable model's
-        shortest step is refused only for a loss that a paired test confirms.
+        shortest step is refused only for a loss that a paired test confirms. A variant is not
+        harmless if `pass_count_max` leaves no pass to show that.
         """
         if not any(target.coefficients.values()):
             return None, Verdict("no_examples")
@@ -321,8 +334,9 @@ class RoundCloser:
             entry = target.entry
             if entry and not model.trains_scales and (step.any() or not entry.private_box_ids):
                 moved = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
-                tasks = entry.task_indices
-                step = step + compute_head_corrections(model, self.gate, stable, moved, tasks)
+                step = step + compute_head_corrections(
+                    model, self.gate, stable, moved, entry.task_indices, pass_count_max
+                )
             candidate, delta_bytes = apply_step(model, policy, parent, step)
             verdict = self.gate.check_finite(candidate)
             if target.entry is None and verdict.defect is None:
@@ -331,7 +345,7 @@ class RoundCloser:
                 break
         if verdict.defect and not verdict.may_be_noise:
             return None, verdict._replace(defect=f"validation_failed: {verdict.defect}")
-        if target.entry and not model.trains_scales:
+        if target.entry and not model.trains_scales and pass_count_max >= REFIT_PASS_COUNT + 1:
             limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
             verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
         return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict

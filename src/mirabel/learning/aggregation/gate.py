@@ -5,7 +5,7 @@ import hashlib
 import math
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -82,6 +82,10 @@ class ValidationGate:
         inputs, trains_scales = self._input_reference, self._model.trains_scales
         return replace(reference, input_reference=inputs, trains_scales=trains_scales)
 
+    def count_passes(self, duration_s: float) -> float:
+        """Return how many passes fit in `duration_s`, or infinity before the first one."""
+        return duration_s / self.pass_duration_s if self._outcomes else math.inf
+
     def get_data(self) -> LabelledData:
         """Return the rows that the gate measures."""
         labels = np.full((self._model.task_count, len(self._inputs)), NO_LABEL, self._labels.dtype)
@@ -92,14 +96,25 @@ class ValidationGate:
         )
         return LabelledData(self._inputs, tuple(columns))
 
-    def compute_features(self, weights: Weights, task: int) -> FloatArray:
-        prepared = self._model.prepare(weights, self._thread_count)
-        count_max = _FEATURE_VALUE_COUNT_MAX // math.prod(self._model.spec.input_shape)
-        rows = self._rows[self._task_indices == task]
-        inputs = self._inputs[_sample_rows(rows, len(self._inputs), max(count_max, 1))]
-        batches = (inputs[i : i + _BATCH_SIZE] for i in range(0, len(inputs), _BATCH_SIZE))
-        empty = np.empty((0, width := self._model.feature_count), np.float32)
-        return np.concatenate([empty, *(prepared.compute_features(x)[:, :width] for x in batches)])
+    def compute_features(
+        self, weights: Weights, tasks: Collection[int], row_fraction: float = 1.0
+    ) -> dict[int, FloatArray]:
+        """Return, by task, the features of a sample of its rows. Each input runs once."""
+        count_max = max(_FEATURE_VALUE_COUNT_MAX // math.prod(self._model.spec.input_shape), 1)
+        samples = {}
+        for task in tasks:
+            rows = self._rows[self._task_indices == task]
+            count = min(count_max, math.ceil(row_fraction * len(rows)))
+            samples[task] = _sample_rows(rows, len(self._inputs), count)
+        rows = np.unique(np.concatenate([self._rows[:0], *samples.values()]))
+        parts = [np.empty((0, width := self._model.feature_count), np.float32)]
+        if len(rows):
+            prepared = self._model.prepare(weights, self._thread_count)
+        for start in range(0, len(rows), _BATCH_SIZE):
+            inputs = self._inputs[rows[start : start + _BATCH_SIZE]]
+            parts.append(prepared.compute_features(inputs)[:, :width])
+        features = np.concatenate(parts)
+        return {task: features[rows.searchsorted(sample)] for task, sample in samples.items()}
 
     def check_finite(self, weights: Weights) -> Verdict:
         model = self._model

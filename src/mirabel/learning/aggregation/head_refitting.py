@@ -1,5 +1,6 @@
 """Keeps a variant accurate on the tasks that have not drifted, which it answers in a surge."""
 
+import math
 from collections.abc import Collection
 
 import numpy as np
@@ -11,18 +12,30 @@ from mirabel.learning.model.model import Model
 
 # Shrinks the change toward zero. It is relative to the mean square of a feature, in rows.
 _PENALTY_ROW_COUNT = 20.0
+REFIT_PASS_COUNT = 2  # one of the variant, and one of the stable model
 
 
 @np.errstate(all="ignore")
 def compute_head_corrections(
-    model: Model, gate: ValidationGate, stable: Weights, weights: Weights, drifted: Collection[int]
+    model: Model,
+    gate: ValidationGate,
+    stable: Weights,
+    weights: Weights,
+    drifted: Collection[int],
+    pass_count_max: float = math.inf,
 ) -> FloatArray:
-    """Return the step that fits the other tasks' heads of `weights` to the logits of `stable`."""
+    """Return the step that fits the other tasks' heads of `weights` to the logits of `stable`.
+
+    It takes at most as long as `pass_count_max` passes of the gate, by using fewer rows.
+    """
     step = np.zeros(model.parameter_count, np.float32)
     changes = model.view_parameters(step)
-    for task in set(range(model.task_count)).difference(drifted, model.detectors):
-        features, columns = gate.compute_features(weights, task), model.head_slices[task]
-        logits = gate.compute_features(stable, task) @ stable[HEAD_WEIGHT] + stable[HEAD_BIAS]
+    tasks = set(range(model.task_count)).difference(drifted, model.detectors)
+    row_fraction = min(pass_count_max / REFIT_PASS_COUNT, 1.0)
+    stable_features = gate.compute_features(stable, tasks, row_fraction)
+    for task, features in gate.compute_features(weights, tasks, row_fraction).items():
+        columns = model.head_slices[task]
+        logits = stable_features[task] @ stable[HEAD_WEIGHT] + stable[HEAD_BIAS]
         residuals = (logits - features @ weights[HEAD_WEIGHT] - weights[HEAD_BIAS])[:, columns]
         if len(residuals) and np.isfinite(residuals).all():
             centered = features - (mean := features.mean(axis=0, dtype=np.float64))
