@@ -131,6 +131,7 @@ class ServingCore(Generic[R]):
         # As planned by the last wait: when the loop runs again, and when it reads input.
         self._wake_at_s = self._read_at_s = math.inf
         self._waiting_row_count_max = 0  # a row that joins a smaller batch leaves room in it
+        self._last_stall_s = (math.inf, math.inf)  # its start and end
         self._is_timed = False  # its lateness shows how crowded a shared host is
 
     def submit(
@@ -524,6 +525,9 @@ class ServingCore(Generic[R]):
     def _record_stall(self, start_s: float, now_s: float, is_queued: bool = False) -> None:
         if now_s - start_s > self.host.stall_min_s:
             self.idle_until_s = self.unchecked_age_s = -math.inf
+            if now_s == self._last_stall_s[1] and start_s >= self._last_stall_s[0]:
+                return  # each request of a late wake-up reports it, and must not cost more for that
+            self._last_stall_s = (start_s, now_s)
             self.host.record_stall(start_s, now_s, is_queued)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
             if self._target_s:  # a box that is late enough never sets a timer

@@ -109,7 +109,7 @@ class EventLoop:
             timeout_s = 0.0
         elif defers_input:
             time.sleep(timeout_s)
-            self.polled_at_s, timeout_s = wake_at_s, 0.0
+            self.polled_at_s, timeout_s = time.monotonic(), 0.0
         events = self._epoll.poll(timeout_s if timeout_s < 3600.0 else 3600.0, _EVENT_COUNT_MAX)
         now_s = time.monotonic()
         has_waited = now_s - before_s > _BLOCKED_POLL_S
@@ -120,9 +120,9 @@ class EventLoop:
         self._previously_emptied_at_s = self._emptied_at_s
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
         if read_delay_s and has_blocked and 0 < len(events) < _BACKLOG_EVENT_COUNT:
-            self.polled_at_s = self.delayed_until_s = now_s + read_delay_s
+            self.delayed_until_s = now_s + read_delay_s
             time.sleep(read_delay_s)
-            masks = dict(events)
+            self.polled_at_s, masks = time.monotonic(), dict(events)
             masks.update(self._epoll.poll(0.0, _EVENT_COUNT_MAX))  # a new mask may have a hang-up
             events, now_s = [*masks.items()], time.monotonic()
         if has_waited:

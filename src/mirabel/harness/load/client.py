@@ -6,12 +6,15 @@ another. Replies are timed by the kernel, so the caller may poll for them late.
 """
 
 import errno
+import itertools
+import math
 import os
 import re
 import resource
 import select
 import socket
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -29,6 +32,9 @@ _FIRST_RECEIVE_BYTES = 448
 _RECEIVE_BYTES = 65_536
 _HEAD_CACHE_SIZE = 4096
 _RESERVED_DESCRIPTOR_COUNT = 32  # for the files that the process opens later
+# A new connection costs a host about five requests. If each request to a late server opened one,
+# that would keep the servers late: journal/load-generator.md.
+LATE_CONNECTIONS_PER_S = 1000
 _HEAD_PATTERN = re.compile(rb"HTTP/1\.1 (\d{3}).*?\r\ncontent-length: *(\d+)", re.I | re.DOTALL)
 
 
@@ -37,6 +43,7 @@ class Endpoint:
     family: socket.AddressFamily
     address: tuple[Any, ...]
     idle_connections: list["_Connection"] = field(default_factory=list)
+    descriptors: set[int] = field(default_factory=set)  # of all its connections
 
 
 @dataclass(slots=True, eq=False)
@@ -50,7 +57,15 @@ class _Connection:
 
 
 class HttpClient:
-    def __init__(self) -> None:
+    def __init__(self, deadline_ns: float = math.inf) -> None:
+        """A server is late while a request has had no reply for `deadline_ns`.
+
+        Beyond `LATE_CONNECTIONS_PER_S`, a request to a late server waits for an idle connection.
+        The newest goes first, and one that has waited for `deadline_ns` fails unsent.
+        """
+        self._deadline_ns = deadline_ns
+        self._waiting: dict[Endpoint, deque[tuple[bytes, Handler, Any, int]]] = {}
+        self._budget_used_until_ns = 0  # each connection to a late server advances it
         self._epoll = select.epoll()
         self._connections: dict[int, _Connection] = {}
         # By descriptor, oldest first: the handler, its context and the time of the send.
@@ -64,7 +79,7 @@ class HttpClient:
 
     @property
     def pending_count(self) -> int:
-        return len(self._requests)
+        return len(self._requests) + sum(map(len, self._waiting.values()))
 
     def open_connections(self, endpoint: Endpoint, count: int) -> None:
         for _ in range(count):
@@ -73,8 +88,13 @@ class HttpClient:
     def send_request(
         self, endpoint: Endpoint, message: bytes, handler: Handler, context: Any, now_ns: int
     ) -> None:
-        idle = endpoint.idle_connections
-        connection = idle.pop() if idle else self._connect(endpoint)
+        if idle := endpoint.idle_connections:
+            connection = idle.pop()
+        elif endpoint not in self._waiting and self._may_connect(endpoint, now_ns):
+            connection = self._connect(endpoint)
+        else:
+            self._waiting.setdefault(endpoint, deque()).append((message, handler, context, now_ns))
+            return
         self._requests[connection.descriptor] = (handler, context, now_ns)
         self._write(connection, message)
 
@@ -89,14 +109,40 @@ class HttpClient:
                 self._write(connection, connection.unsent)
             else:
                 self._read(connection)
+        if self._waiting:
+            self._send_waiting_requests()
 
     def expire_requests(self, sent_before_ns: int) -> None:
         """Abandon the requests sent before `sent_before_ns`, unless their reply has arrived."""
-        while self._requests:
-            descriptor, (_, _, sent_ns) = next(iter(self._requests.items()))
-            if sent_ns >= sent_before_ns:
-                return
+        # Finding a dictionary's first item skips all that were deleted, so it is done only once.
+        items = itertools.takewhile(lambda x: x[1][2] < sent_before_ns, self._requests.items())
+        for descriptor, _ in list(items):
             self._abandon_request(descriptor)
+
+    def _may_connect(self, endpoint: Endpoint, now_ns: int) -> bool:
+        requests = filter(None, map(self._requests.get, endpoint.descriptors))
+        if self._deadline_ns == math.inf or all(
+            now_ns - sent_ns <= self._deadline_ns for _, _, sent_ns in requests
+        ):
+            return True
+        if self._budget_used_until_ns >= now_ns:
+            return False
+        start_ns = max(self._budget_used_until_ns, now_ns - 1_000_000_000)
+        self._budget_used_until_ns = start_ns + 1_000_000_000 // LATE_CONNECTIONS_PER_S
+        return True
+
+    def _send_waiting_requests(self) -> None:
+        now_ns = time.monotonic_ns()
+        for endpoint, requests in list(self._waiting.items()):
+            while requests and now_ns - requests[0][3] > self._deadline_ns:
+                _, handler, context, _ = requests.popleft()
+                handler(context, STATUS_NO_CONNECTION, b"", now_ns)
+            while requests and (endpoint.idle_connections or self._may_connect(endpoint, now_ns)):
+                if not endpoint.idle_connections:
+                    self.open_connections(endpoint, 1)
+                self.send_request(endpoint, *requests.pop()[:3], now_ns)
+            if not requests:
+                del self._waiting[endpoint]
 
     def _abandon_request(self, descriptor: int) -> None:
         self._read(self._connections[descriptor])
@@ -123,6 +169,7 @@ class HttpClient:
             raise OSError(errno.EADDRNOTAVAIL, f"no local port is free for {endpoint.address}")
         connection = _Connection(stream, stream.fileno(), endpoint)
         self._connections[connection.descriptor] = connection
+        endpoint.descriptors.add(connection.descriptor)
         self._epoll.register(connection.descriptor, select.EPOLLIN)
         return connection
 
@@ -183,6 +230,7 @@ class HttpClient:
 
     def _close(self, connection: _Connection) -> None:
         del self._connections[connection.descriptor]
+        connection.endpoint.descriptors.remove(connection.descriptor)
         connection.socket.close()
         request = self._requests.pop(connection.descriptor, None)
         if request is None:

@@ -97,7 +97,7 @@ class Shard:
         self._compute_samples: list[ComputeSample] = []
         self._scrape_order = itertools.cycle(endpoints)
         self._scrape_count = 0
-        self._client = HttpClient()
+        self._client = HttpClient(scenario.deadline_ms * 1e6)
         for box_index, endpoint in endpoints.items():
             self._client.open_connections(endpoint, estimate_connection_count(workload, box_index))
         lock_mapped_memory()
