@@ -48,6 +48,14 @@ class ReplayCore(ServingCore[R]):
             index += 1
         return index
 
+    def is_refusing_all(self) -> bool:
+        """Return whether `check_arrival` refuses every request. `record_refusals` may replace it."""
+        return self._is_shedding and not (self._plan.batches or self._needs_probe)
+
+    def record_refusals(self, row_count: int, oldest_arrival_s: float, now_s: float) -> None:
+        self._record_stall(max(oldest_arrival_s, self._read_at_s), now_s)
+        self._arrivals.offered_row_count += row_count
+
     def replay_batch(
         self, now_s: float, until_s: float, get_duration: Callable[[int], float]
     ) -> Batch[R] | None:

@@ -177,6 +177,16 @@ class Connection:
         self.flush()
         return True
 
+    def send_complete_reply(self, content: bytes) -> None:
+        """Answer the only request of a plain connection, with a reply that names no version."""
+        try:
+            if not (content := content[self.socket.send(content) :]):
+                return
+        except OSError:
+            pass  # `flush` meets it again
+        self.replies.append(content)
+        self.flush()
+
     def get_reply_index(self) -> int:
         """Return the index of the reply to the request that is being handled."""
         replies = self.replies

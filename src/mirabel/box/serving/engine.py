@@ -247,6 +247,14 @@ class InferenceEngine:
         for task_index in task_indices:
             self._shared_state.refused[task_index] += row_count
 
+    def count_sent_refusals(self, reason: str, rows: list[tuple[int, ...]]) -> None:
+        """Count requests of one row that were refused on time. `rows` has the tasks of each."""
+        self.counters.refusals[reason] += len(rows)
+        for task_indices in set(rows):
+            for task_index in task_indices:
+                self._offered[task_index] += (row_count := rows.count(task_indices))
+                self._shared_state.refused[task_index] += row_count
+
     def get_slack_s(self, now_s: float) -> float:
         """Return for how long the caller may block without making an admitted request late."""
         if not self.core or not self.pending_count:

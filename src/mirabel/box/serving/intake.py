@@ -31,6 +31,8 @@ class Intake:
         if loaded is None or loaded.model is not self._table.model or is_paused:
             return False
         connections, templates = self._pool.connections_by_descriptor, self._table.by_size
+        if engine.core and engine.core.is_refusing_all() and self._shed_requests(events, now_s):
+            return True
         exchanges: list[Exchange] = []
         while events and len(exchanges) < _REQUEST_COUNT_MAX:
             descriptor, mask = events[0]
@@ -80,6 +82,57 @@ class Intake:
             connection.handle_input(data, ancillary, mask)
             return True
         return self._admit_requests(exchanges)
+
+    def _shed_requests(self, events: deque[tuple[int, int]], now_s: float) -> bool:
+        """Like `read_requests`, for a core that refuses all. The id and the rows stay unread."""
+        pool, engine, templates = self._pool, self._engine, self._table.by_size
+        connections, offset_s = pool.connections_by_descriptor, pool.clock.timestamp_offset_s
+        reply, end_s = REFUSAL_REPLIES["overload"], pool.loop.polled_at_s + MASK_AGE_MAX_S
+        event_count, late_count, oldest_arrival_s, sent_at_s = len(events), 0, now_s, now_s
+        refused: list[tuple[int, ...]] = []  # the tasks of each request that is on time
+        for _ in range(min(event_count, _REQUEST_COUNT_MAX)):
+            descriptor, mask = events[0]
+            connection = connections.get(descriptor)
+            if connection is None or not connection.is_plain or connection.replies:
+                break
+            if mask > READY_MASK or sent_at_s > end_s:
+                break
+            try:
+                data, ancillary, _, _ = connection.socket.recvmsg(READ_BYTES, ANCILLARY_BYTES)
+            except OSError:
+                break
+            events.popleft()
+            for template in templates.get(len(data), ()) if len(data) < READ_BYTES else ():
+                if data.startswith(template.suffix, template.id_end) and data.startswith(
+                    template.prefix
+                ):
+                    kind = template.kind
+                    break
+            else:
+                kind = None
+            if kind is None or kind.route is None or not ancillary:
+                connection.handle_input(data, ancillary, mask)
+                break
+            connection.read_at_s = now_s
+            connection.send_complete_reply(reply)
+            seconds, nanoseconds = TIMESPEC.unpack(ancillary[0][2])
+            arrival_s, sent_at_s = seconds + nanoseconds * 1e-9 - offset_s, time.monotonic()
+            if arrival_s < oldest_arrival_s:
+                oldest_arrival_s = arrival_s
+            if now_s >= kind.recorded_until_s:
+                kind.record_camera(engine.cameras, now_s)
+            if sent_at_s - arrival_s <= kind.timeout_s:
+                refused.append(kind.layout.task_indices)
+            else:
+                late_count += 1
+                engine.count_refusal("overload", kind.layout.task_indices, 1)
+                engine.record_sent_refusal(
+                    kind.layout.task_indices, 1, arrival_s, "refusal", sent_at_s
+                )
+        if engine.core and (refused or late_count):
+            engine.core.record_refusals(len(refused) + late_count, oldest_arrival_s, now_s)
+            engine.count_sent_refusals("overload", refused)
+        return len(events) < event_count
 
     def _admit_requests(self, exchanges: list[Exchange]) -> bool:
         """Return whether there were any."""
