@@ -4,6 +4,7 @@ import os
 import resource
 import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -127,6 +128,36 @@ def test_unanswered_requests_never_exhaust_the_descriptors():
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert [reply[0] for reply in exchange.replies] == [STATUS_NO_REPLY] * 300
+
+
+def test_late_server_gets_few_new_connections_and_then_the_newest_request(exchange, monkeypatch):
+    monkeypatch.setattr("mirabel.harness.load.client.LATE_CONNECTIONS_PER_S", 2)
+    clock = Mock(monotonic_ns=lambda: now_ns, time_ns=time.time_ns)
+    monkeypatch.setattr("mirabel.harness.load.client.time", clock)
+    client, endpoint, statuses = HttpClient(deadline_ns=1000), exchange.endpoint, {}
+
+    def send_requests(indices):
+        for index in indices:
+            client.send_request(endpoint, b"%d" % index, record_reply, index, now_ns)
+
+    def record_reply(index, status, *_):
+        statuses[index] = status
+
+    now_ns = 10**10
+    send_requests(range(5))
+    assert len(endpoint.descriptors) == 5  # a server that is on time has no limit
+    now_ns += 1001
+    send_requests(range(5, 10))
+    assert (len(endpoint.descriptors), client.pending_count) == (7, 10)
+    with exchange.accept_connection() as server:
+        assert server.recv(9) == b"0"
+        server.send(REPLY)
+        wait_until(lambda: client.poll_replies() or statuses)
+        assert server.recv(9) == b"9"
+        now_ns += 1001
+        client.poll_replies()
+    assert statuses == {0: 200, 7: STATUS_NO_CONNECTION, 8: STATUS_NO_CONNECTION}
+    assert client.pending_count == 7
 
 
 @pytest.mark.parametrize(

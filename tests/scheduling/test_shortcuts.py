@@ -3,6 +3,7 @@
 import bisect
 import math
 from typing import NamedTuple
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -129,3 +130,16 @@ def test_first_input_is_delayed_only_with_a_target_steady_traffic_and_no_short_t
     assert get_read_delay() == 0
     assert get_read_delay(target_latency_ms=90, rate_per_s=1) == 0
     assert get_read_delay(target_latency_ms=90, timeout_s=0.05) == 0
+
+
+def test_late_wake_up_reads_the_run_queue_time_as_often_for_many_requests_as_for_one():
+    def count_readings(request_count):
+        latency = calibrate_latency(Meter(350, ComputeCosts()).get_batch_duration, 0.15, 256)
+        measure_wait = Mock(return_value=0.1)
+        core = ReplayCore(ServingSettings(target_latency_ms=90), 0.15, latency, measure_wait)
+        core.plan_wait(0.0, math.inf)
+        for index in range(request_count):
+            assert core.check_arrival(0.001 * index, 0.2) == "stale"
+        return measure_wait.call_count
+
+    assert count_readings(50) == count_readings(1) > 0

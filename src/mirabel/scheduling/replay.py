@@ -49,7 +49,7 @@ class ReplayCore(ServingCore[R]):
         return index
 
     def is_refusing_all(self) -> bool:
-        """Return whether `check_arrival` refuses every request. `record_refusals` may replace it."""
+        """Return whether `check_arrival` refuses all. `record_refusals` may then replace it."""
         return self._is_shedding and not (self._plan.batches or self._needs_probe)
 
     def record_refusals(self, row_count: int, oldest_arrival_s: float, now_s: float) -> None:

@@ -43,6 +43,9 @@ class EventLoop:
         self._is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
         self._running_since_s = self._emptied_at_s
 
+    def close(self) -> None:
+        self._epoll.close()
+
     def register(self, descriptor: int, handler: Callable[[int], None]) -> None:
         """Call `handler(event_mask)` when `descriptor` becomes ready, and possibly spuriously."""
         self._handlers[descriptor] = handler

@@ -1,5 +1,6 @@
 """The server process: start-up, the main loop, model swaps and the drain on SIGTERM."""
 
+import contextlib
 import functools
 import gc
 import logging
@@ -40,6 +41,7 @@ from mirabel.box.serving.refusals import REFUSAL_ERRORS
 from mirabel.box.serving.reservations import InterleavedMeasurer
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.task_defaults import TaskDefaults
+from mirabel.box.serving.warm_up import warm_up
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory, release_free_memory
 from mirabel.common.errors import InputError, OperationError
@@ -165,7 +167,7 @@ class _Server:
         listener: socket.socket,
     ) -> None:
         settings = config.server
-        self._shared_state = shared_state
+        self._config, self._shared_state = config, shared_state
         self._serving = serving
         self._deadline_s = config.fleet.deadline_ms / 1000
         # Announcements, background threads and signals all wake the loop through this eventfd.
@@ -324,10 +326,12 @@ class _Server:
         else:
             engine.next_loaded = loaded
             measure_batch = functools.partial(self._device.measure_batch, loaded)
-        calibrate = functools.partial(self._calibrate_device, measure_batch)
+        calibrate = functools.partial(self._calibrate_device, loaded, measure_batch)
         self._calibration = loaded, self._worker.submit(calibrate)
 
-    def _calibrate_device(self, measure_batch: Callable[[int], float]) -> LatencyModel | str:
+    def _calibrate_device(
+        self, loaded: LoadedModel, measure_batch: Callable[[int], float]
+    ) -> LatencyModel | str:
         """Measure and warm the device. This runs in a thread.
 
         Return an error message if the model cannot meet the deadline.
@@ -350,6 +354,9 @@ class _Server:
             )
         details = {"overhead_ms": 1000 * latency.overhead_s, "row_ms": 1000 * latency.row_s}
         logger.info("device_calibrated", extra=details)
+        if self._engine.core is None and self._serving.target_latency_ms:  # the host is shared
+            with contextlib.suppress(OSError):
+                warm_up(self._config, self._serving, loaded, latency)
         return latency
 
     def _try_swap(self, now_s: float) -> None:

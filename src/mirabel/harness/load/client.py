@@ -125,11 +125,10 @@ class HttpClient:
             now_ns - sent_ns <= self._deadline_ns for _, _, sent_ns in requests
         ):
             return True
-        if self._budget_used_until_ns >= now_ns:
-            return False
-        start_ns = max(self._budget_used_until_ns, now_ns - 1_000_000_000)
-        self._budget_used_until_ns = start_ns + 1_000_000_000 // LATE_CONNECTIONS_PER_S
-        return True
+        until_ns = max(self._budget_used_until_ns, now_ns - 1_000_000_000)
+        if (until_ns := until_ns + 1_000_000_000 // LATE_CONNECTIONS_PER_S) <= now_ns:
+            self._budget_used_until_ns = until_ns
+        return until_ns <= now_ns
 
     def _send_waiting_requests(self) -> None:
         now_ns = time.monotonic_ns()
