@@ -3,11 +3,12 @@ import os
 from pathlib import Path
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from mirabel.box import sealed_files
 from mirabel.box.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
-from mirabel.box.sealed_files import map_sealed_copy
+from mirabel.box.sealed_files import map_sealed_copy, map_sealed_tensors
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
@@ -35,6 +36,18 @@ def test_equal_files_share_one_copy_that_is_freed_with_its_last_user(path):
     buffers.clear()
     assert list_mapped_inodes() <= inodes
     assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count
+
+
+def test_equal_tensors_share_one_contiguous_copy(path):
+    values = np.arange(24, dtype=np.float32).reshape(2, 3, 4)
+    tensors, inodes = {"first": values.swapaxes(0, 1), "second": values[1]}, list_mapped_inodes()
+    copies = [map_sealed_tensors(tensors) for _ in range(2)]
+    assert len(list_mapped_inodes() - inodes) == 1
+    for name, expected in tensors.items():
+        np.testing.assert_array_equal(copies[1][name], expected)
+        assert copies[1][name].flags.c_contiguous
+    copies.clear()
+    assert list_mapped_inodes() <= inodes
 
 
 def test_link_to_other_content_or_to_a_writable_copy_is_ignored(path):

@@ -6,14 +6,19 @@ disk would change the answers. Servers that share a copy find it in the CPU's la
 
 import contextlib
 import fcntl
+import functools
 import os
-import shutil
 import weakref
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+
+import blake3
+import numpy as np
 
 from mirabel.box import memory_files
 from mirabel.common.files import compute_digest, compute_file_digest
 from mirabel.common.mappings import CopyableMapping
+from mirabel.learning.model.backbone import Weights
 
 _NAME = "mirabel-model"
 _SEALS = memory_files.F_SEAL_WRITE | memory_files.F_SEAL_SHRINK
@@ -21,6 +26,8 @@ _LINK_DIRECTORY = Path("/dev/shm")
 # A copy ends on a cache line, which aligns the backbone's matrices: they are the last tensors of a
 # file. A batch of the reference model takes up to 1.8 times as long with unaligned ones.
 _CACHE_LINE_BYTES = 64
+_PART_BYTES = 1 << 16
+_TENSORS_SUFFIX = "t"  # or a file and its own tensors could keep replacing one link
 
 
 def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
@@ -28,33 +35,57 @@ def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
     digest = compute_file_digest(path)
     if shared := _map_linked_copy(digest, -path.stat().st_size % _CACHE_LINE_BYTES):
         return shared, digest
-    with contextlib.ExitStack() as stack, path.open("rb") as file:
-        copy = stack.enter_context(os.fdopen(memory_files.create_memory_file(_NAME), "wb"))
-        offset = copy.write(bytes(-os.fstat(file.fileno()).st_size % _CACHE_LINE_BYTES))
-        shutil.copyfileobj(file, copy)
-        if copy.tell() == offset:
+    with path.open("rb") as file:
+        if not (byte_count := os.fstat(file.fileno()).st_size):
             raise OSError(f"{path} is empty")
+        parts = iter(functools.partial(file.read, _PART_BYTES), b"")
+        return _create_copy(parts, -byte_count % _CACHE_LINE_BYTES)
+
+
+def map_sealed_tensors(tensors: Weights) -> Weights:
+    """Return contiguous copies of `tensors`. No private copy exceeds one index of a first axis."""
+
+    def generate_parts() -> Iterator[bytes]:
+        return (part.tobytes() for tensor in tensors.values() for part in tensor)
+
+    hasher, copies, offset = blake3.blake3(), {}, 0
+    for part in generate_parts():
+        hasher.update(part)
+    content = _map_linked_copy(hasher.hexdigest(), 0, _TENSORS_SUFFIX)
+    content = content or _create_copy(generate_parts(), 0, _TENSORS_SUFFIX)[0]
+    for name, tensor in tensors.items():
+        values = np.frombuffer(content, tensor.dtype, tensor.size, offset)
+        copies[name] = values.reshape(tensor.shape)
+        offset += tensor.nbytes
+    return copies
+
+
+def _create_copy(parts: Iterable[bytes], offset: int, suffix: str = "") -> tuple[memoryview, str]:
+    with contextlib.ExitStack() as stack:
+        copy = stack.enter_context(os.fdopen(memory_files.create_memory_file(_NAME), "wb"))
+        copy.write(bytes(offset))
+        copy.writelines(parts)
         copy.flush()
         fcntl.fcntl(copy, memory_files.F_ADD_SEALS, _SEALS)
         buffer = CopyableMapping(copy.fileno())
         weakref.finalize(buffer, stack.pop_all().close)
     digest = compute_digest(content := memoryview(buffer)[offset:])
-    if shared := _map_linked_copy(digest, offset):  # another process was making one too
+    if shared := _map_linked_copy(digest, offset, suffix):  # another process was making one too
         return shared, digest
     with contextlib.suppress(OSError):
-        _get_link(digest).unlink(missing_ok=True)
-        _get_link(digest).symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
+        _get_link(digest, suffix).unlink(missing_ok=True)
+        _get_link(digest, suffix).symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
     return content, digest
 
 
-def _get_link(digest: str) -> Path:
-    """A user has at most 256 links, so stale ones are overwritten and need no pruning."""
-    return _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}"
+def _get_link(digest: str, suffix: str) -> Path:
+    """A user has at most 512 links, so stale ones are overwritten and need no pruning."""
+    return _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}{suffix}"
 
 
-def _map_linked_copy(digest: str, offset: int) -> memoryview | None:
+def _map_linked_copy(digest: str, offset: int, suffix: str = "") -> memoryview | None:
     """The link is not trusted: it may be stale, and name any descriptor of any process."""
-    link = _get_link(digest)
+    link = _get_link(digest, suffix)
     with contextlib.suppress(OSError, ValueError):
         if link.readlink().readlink().name.startswith(f"memfd:{_NAME}"):
             with os.fdopen(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:

@@ -24,6 +24,10 @@ INPUT_COUNT_MAX = 32_768  # each input adds 1.5 kB of weights, so this is a mode
 # With AVX-512 it skips that in a product of up to this many multiplications.
 _UNPACKED_PRODUCT_MAX = 1_000_000
 _PANEL_WIDTHS = (64, 32)
+# From the last-level cache, a contiguous panel is read 1.4 times as fast as one with the stride of
+# its matrix. See journal/serving-common-path.md.
+_STORED_PANEL_WIDTH = 32
+_STORED_PANEL_BATCH_ROWS_MIN = 16  # with larger inputs, few batches would use the panels
 _CPU_FEATURES = np.show_config("dicts")["SIMD Extensions"].get("found", [])
 _USES_AVX512 = "OPENBLAS_CORETYPE" not in os.environ and bool(
     {"X86_V4", "AVX512_SKX"}.intersection(_CPU_FEATURES)
@@ -48,6 +52,9 @@ class Perceptron:
         self._names = [
             (f"layers.{index}.weight", f"layers.{index}.bias") for index in range(len(layer_widths))
         ]
+        self._panel_names = [f"{name}.panels" for name, _ in self._names]
+        row_products = _STORED_PANEL_WIDTH * max(self._input_count, *layer_widths)
+        self._panel_batch_rows_max = _UNPACKED_PRODUCT_MAX // row_products
         # NumPy's maximum is three times as fast against a vector as against a scalar.
         self._zeros = [np.zeros(width, np.float32) for width in layer_widths]
 
@@ -62,6 +69,20 @@ class Perceptron:
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
         return self._compute_activations(weights, inputs)[-1]
+
+    def view_panels(self, weights: Weights) -> Weights:
+        """Return the matrices as `[panel, row, column]`, where contiguous copies are faster.
+
+        `compute_features` uses such copies if its `weights` include them.
+        """
+        if not _USES_AVX512 or self._panel_batch_rows_max < _STORED_PANEL_BATCH_ROWS_MIN:
+            return {}
+        matrices, width = [weights[name] for name, _ in self._names], _STORED_PANEL_WIDTH
+        return {
+            name: matrix.reshape(len(matrix), -1, width).swapaxes(0, 1)
+            for name, matrix in zip(self._panel_names, matrices, strict=True)
+            if matrix.shape[1] > width and not matrix.shape[1] % width
+        }
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
         activations = self._compute_activations(weights, inputs)
@@ -84,11 +105,14 @@ class Perceptron:
         if self._has_pixel_inputs:
             values -= _PIXEL_CENTER
             values *= _PIXEL_SCALE
-        activations = [values]
-        for (weight_name, bias_name), zeros in zip(self._names, self._zeros, strict=True):
-            values = _multiply_matrices(values, weights[weight_name])
+        activations, is_small = [values], len(values) <= self._panel_batch_rows_max
+        for index, (weight_name, bias_name) in enumerate(self._names):
+            if is_small and (panels := weights.get(self._panel_names[index])) is not None:
+                values = _multiply_panels(values, panels)
+            else:
+                values = _multiply_matrices(values, weights[weight_name])
             values += weights[bias_name]
-            np.maximum(values, zeros, out=values)
+            np.maximum(values, self._zeros[index], out=values)
             activations.append(values)
         return activations
 
@@ -101,12 +125,17 @@ def _multiply_matrices(values: FloatArray, matrix: FloatArray) -> FloatArray:
     if _USES_AVX512 and values.size * column_count > _UNPACKED_PRODUCT_MAX:
         for width in _PANEL_WIDTHS:
             if values.size * width <= _UNPACKED_PRODUCT_MAX and not column_count % width:
-                products = np.empty((len(values), column_count // width, width), np.float32)
                 panels = matrix.reshape(len(matrix), -1, width).swapaxes(0, 1)
-                np.matmul(values, panels, products.swapaxes(0, 1))
-                return products.reshape(-1, column_count)
+                return _multiply_panels(values, panels)
     product: FloatArray = values.dot(matrix)  # `@` would also create an iterator
     return product
+
+
+def _multiply_panels(values: FloatArray, panels: FloatArray) -> FloatArray:
+    panel_count, _, width = panels.shape
+    products = np.empty((len(values), panel_count, width), np.float32)
+    np.matmul(values, panels, products.swapaxes(0, 1))
+    return products.reshape(-1, panel_count * width)
 
 
 def create_backbone(spec: ModelSpec) -> Perceptron:

@@ -15,6 +15,7 @@ from mirabel.box.serving.models import ModelLoader
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.common.files import compute_digest
+from mirabel.learning import reference
 from mirabel.learning.model.backbone import PreparedBackbone
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
@@ -226,3 +227,18 @@ def test_real_time_server_loads_one_level_lower_although_the_runtime_has_a_pool(
     loader.build_backbone()
     (thread_id,) = wait_until(lambda: loader.poll_model(0.0))
     assert thread_id in lowered_ids
+
+
+def test_stored_panels_give_the_features_of_the_matrices(tmp_path, monkeypatch):
+    monkeypatch.setattr(reference, "_USES_AVX512", True)
+    model = load_model(ModelSpec(SPEC.tasks))
+    weights, state = model.initialize_weights(1), SharedState(model)
+    (tmp_path / "model").write_bytes(model.serialize(weights))
+    state.announce_model(1, tmp_path / "model")
+    loader = ModelLoader(model, state)
+    prepared = wait_until(lambda: loader.poll_model(0.0)).prepared
+    assert sum(name.endswith(".panels") for name in prepared.weights) == 3
+    for row_count in (1, 2, 20, 39, 40):
+        images = create_images(row_count)
+        expected = model.compute_features(weights, images)
+        np.testing.assert_allclose(prepared.compute_features(images), expected, atol=1e-5)

@@ -8,10 +8,11 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
+from mirabel.box.sealed_files import map_sealed_tensors
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
-from mirabel.box.serving.priority import is_real_time, leave_real_time
+from mirabel.box.serving.priority import is_real_time, leave_real_time, lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.backoff import generate_backoffs
@@ -26,6 +27,7 @@ from mirabel.learning.model.backbone import (
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model, PreparedModel, count_runtime_threads
 from mirabel.learning.model.speed import measure_row_times
+from mirabel.learning.reference import Perceptron
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +49,19 @@ def count_workers() -> int:
 
 def _measure_row_time(prepared: PreparedModel) -> float:
     return measure_row_times([prepared], create_probe_inputs(prepared.model.spec, 1))[0]
+
+
+def _store_panels(model: Model, weights: Weights) -> Weights:
+    """Return `weights`, and a perceptron's matrices in the layout that serves fastest."""
+    backbone = model.backbone
+    if type(backbone) is not Perceptron or model.anchoring is not None:
+        return weights
+    if not (panels := backbone.view_panels(weights)):
+        return weights
+    panels = map_sealed_tensors(panels)
+    for tensor in panels.values():
+        lock_buffer(tensor.data)
+    return {**weights, **panels}
 
 
 class ModelLoader:
@@ -153,6 +168,7 @@ class ModelLoader:
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
         model, weights = self._reader.read_model(path)
+        weights = _store_panels(model, weights)
         is_checked = is_real_time() and self._announcement is None
         if is_checked and _measure_row_time(model.prepare(weights, 1)) > _REAL_TIME_ROW_MAX_S:
             leave_real_time()
