@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, every option that was tried with its numbers, and the
-choice. An entry describes the code of its day. The [manual](../README.md#documentation) describes today's.
+choice. An entry describes the code of its day. The [manual](../docs/README.md) describes today's. [alternatives/](alternatives) has the
+code of rejected options, and each entry names the commit that its patch applies to.
 
 ## The decisions that shape the system
 
@@ -37,6 +38,7 @@ The other entries follow, by subject.
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
 - [1,000 boxes on 32 cores](thousand-boxes.md)
+- [A smaller model for surges](surge-model.md), which is not built
 - [Priorities and shorter deadlines](request-priorities.md)
 - [JPEG and PNG requests](encoded-images.md)
 - [Telling an operator a box's capacity](box-capacity.md)
@@ -130,7 +132,7 @@ The other entries follow, by subject.
 - [An independent check of the promises](independent-promise-check.md)
 - [First use, and inputs that nothing was tuned to](first-use-review.md)
 - [The acceptance runs for v0.1.0](first-release.md)
-- [The serving figures of release 0.2.0](serving-figures-0.2.0.md)
+- The serving figures of [0.2.0](serving-figures-0.2.0.md) and [0.5.0](serving-figures-0.5.0.md)
 - [The known faults of 0.1.0](known-faults.md)
 - [The known faults of 0.2.0](known-faults-0.2.0.md)
 - [The coordinators' figures of 0.1.0](coordinator-figures-0.1.0.md)

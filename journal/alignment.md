@@ -11,8 +11,20 @@ A model's prototype had compared the usual methods on a version 1 without augmen
 | 61.2 | 39.4 | 42.8 | 37.6 | 36.4 | 37.7 | 40.2 | 30.3 |
 
 Restyling trained on the gate's frames, through a filter fitted to the boxes' moments. On eight drifts written blind it lost to conditional
-alignment, 33.9 against 33.0, and once lost 7.5 points, so it was not built. Plain statistics took a crowd from 11.5% wrong to 71.7%.
+alignment, 33.9 against 33.0, and once lost 7.5 points, so it was not built. Its [prototype](alternatives/restyling/restyling_cases.py) runs against eedcd8e, after `frames.py` and `augmented_base.py`. Plain statistics took a crowd from 11.5% wrong to 71.7%.
 Conditional alignment resisted crowds, but lost 7 points on infrared with an augmented version 1, and no score on the box predicted that.
+
+One box of that prototype also ran for an hour, with no gate. This is why learning starts only after an alarm, and always from the stable model (per cent wrong):
+
+| Period | Frozen | Running statistics | Entropy (TENT) | Augmented and frozen | Augmented, with an alarm and conditional alignment |
+| --- | --- | --- | --- | --- | --- |
+| Crowds, no drift | 11.3 | 17.5 | 35.5 | 10.5 | 10.5 |
+| Parked | 9.6 | 35.6 | 64.1 | 13.1 | 13.1 |
+| The minute after a covered lens | 12.2 | 51.0 | 65.3 | 14.3 | 14.3 |
+| Interference, with skewed classes | 68.0 | 41.0 | 62.9 | 61.7 | 29.7 |
+| Night | 76.0 | 36.4 | 59.5 | 41.4 | 29.6 |
+
+Choosing which frames to label, by the smallest margin, took 200 labels from 35.4% to 34.6% after plain statistics, and from 33.8% to 32.4% after alignment. It was not built.
 
 ## Options
 

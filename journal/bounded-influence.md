@@ -15,7 +15,7 @@ favours one class took them from 15% wrong to 66%. Random noise of ten times the
 | Clip to the median norm | 35% right in place of 22%, in the test with fixed updates (a model's measurement) |
 | Find the box whose update the others undo | We expected a clearly negative cosine with their next updates. It was -0.24 for a reversed update, but 0.01 and -0.02 for two biased ones, and honest boxes reach -0.10. Same-round cosines were no better. Rejected |
 | Return by reported error alone | Not built. Boxes would serve a harmed model for a whole round, and a drift that deepens looks the same |
-| The checkpoint as an ordinary variant | Built in commit 89d88a5e, and then deleted. It repaired harm and did not prevent it |
+| The checkpoint as an ordinary variant | [Built](alternatives/variant_checkpoints.patch) on 0381afe7, and then deleted. It repaired harm and did not prevent it |
 | Clip each tensor's norm, or each coordinate | Not built. Within any such bound, an update can still point where the outputs are most sensitive |
 | **Compare the updates by their effect on the logits** | Chosen |
 

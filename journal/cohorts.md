@@ -49,6 +49,7 @@ But `uneven_labels` then had 20.57% against 20.22% (20 boxes, one seed), and an 
 ## Late updates are dropped
 
 The study found that a late update applied unchanged repeats a correction (41.9% wrong, against 38.3% if dropped), and that subtracting the step which it missed gained 0.3 to 0.7 over dropping.
+A second study, on six boxes with ResNet-18, had 39.0 and 46.1% wrong in snow and infrared with such updates, against 35.6 and 39.8% without.
 Since then, a dropped update's labels count in its box's next one, and rounds wait for slow uploads. [The subtraction](alternatives/late_subtraction.py) was therefore compared again, with 20 simulated boxes,
 six of which drift. Bad answers in percent, for seeds 1 to 3:
 

@@ -4,6 +4,10 @@
 Its [workers](worker-processes.md) only terminated TLS. 6,000 boxes left no slack, 12,000 committed after 72 s, and more replicas added nothing.
 A box heard of a commit by polling, 1 to 5 s after the round's end. The target is 50,000 boxes.
 
+A model's profile of 0.4.0 gave each box 40 ms of the replicas' CPU time a round, three quarters of it for the upload. At 3,000 boxes, the event loop, threads and HTTP took 66% of that,
+and decoding and summing 8%. The limits of a round at 100,000 boxes, computed from unit costs, were 120 core-seconds for the reports, 300 for a reconnection of all, and 7 Gbit/s to deliver 27 kB to all in 3 s.
+Sharding the sums was rejected: it breaks clipping by the median and the grouping of updates, and a [cohort](cohorts.md) makes it needless.
+
 ## What a prototype showed
 
 It had Python gateways with TLS, frames in place of HTTP, and no gate, fsync or loss. These are a model's measurements, one run each.

@@ -8,13 +8,13 @@ of a version is in the kernel before the swap. Both need the socket.
 
 All three translate a message to its HTTP request, so validation and admission exist once. Times are the server's CPU time for one
 request from tritonclient, in three runs on one Xeon core; the hypervisor withheld at most 0.23 s in a run. The host's speed varied between
-the two sessions, so compare within a column.
+the two series, so compare within a column.
 
-| Option | 784 B, first session | 150 kB | 784 B, second session | 150 kB | 50 requests during a pause of 0.5 s |
+| Option | 784 B, first series | 150 kB | 784 B, second series | 150 kB | 50 requests during a pause of 0.5 s |
 | --- | --- | --- | --- | --- | --- |
 | HTTP | | | 0.47-0.53 ms | 3.3-3.5 ms | |
 | grpcio in a proxy process, with the server (`alternatives/grpcio_proxy.py`) | 1.13-1.17 ms | 3.6-3.7 ms | | | **All answered, 350 ms after their deadline** |
-| The h2 library on the server's own connection (commit ea85d4c9) | 1.01-1.04 ms | 3.7-4.1 ms | 1.11-1.34 ms | 4.7-4.9 ms | All refused |
+| The h2 library on the server's own connection ([patch](alternatives/grpc_with_h2.patch), against d53d3cb7) | 1.01-1.04 ms | 3.7-4.1 ms | 1.11-1.34 ms | 4.7-4.9 ms | All refused |
 | **Our own framing on that connection, with hpack** | | | 0.71-0.78 ms | 3.6-3.9 ms | Ten of ten refused, in the test |
 
 grpcio owns its sockets, and its Python API tells neither when a request arrived nor when a reply left. A request that waits inside it

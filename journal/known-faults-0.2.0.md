@@ -20,7 +20,7 @@ interfaces, so they were checked by switching their rules off, and not against 0
 | K6 | A restore expired every untrained variant | Variants no longer expire | [test_a_restore_keeps_the_variants_that_the_next_round_does_not_train](../tests/learning/test_closing.py) | Not run on 0.2.0 |
 | K7 | A signature from a restored copy of the fleet halted the original | The signature names the restore | [test_signature_from_a_restore_drill_does_not_halt_the_original_fleet](../tests/coordinator/test_witness.py) | Halts 0.2.0. Left: a signature that a 0.2.0 drill has already issued still counts, and the box keeps the drill's higher version until it is reset |
 | K8 | After `publish --force`, a rebooted 0.1.0 box refused everything, against the docs; `rollback` skipped the check | `rollback` has the check and `--force`. The refusal and the docs say what a reboot does | [test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force](../tests/coordinator/api/test_publishing.py) | Fails on 0.2.0. Left: such a box still refuses after a reboot with no floor, since naming an older version to it could break P3. Two real 0.1.0 boxes behaved as the refusal says |
-| K9 | Every accept raised on conda-forge's Python | The listener has Linux's constant | [test_server_needs_no_constant_that_conda_forges_python_lacks](../tests/coordinator/api/test_transport.py) | Fails on 0.2.0. On conda-forge's Python 3.11, `up` hangs with 0.2.0 and is ready now |
+| K9 | Every accept raised on conda-forge's Python | The listener has Linux's constant | [test_server_needs_no_constant_that_conda_forges_python_lacks](../tests/coordinator/transport/test_transfers.py) | Fails on 0.2.0. On conda-forge's Python 3.11, `up` hangs with 0.2.0 and is ready now |
 | K10 | etcd 3.6 and 3.7 were refused, and `install-etcd.sh` exited 0 beside them | The script installs an accepted etcd or fails, and `make` puts it first on `PATH` | [test_install_script_succeeds_only_with_an_accepted_etcd](../tests/coordinator/consensus/test_stores.py) | Fails on 0.2.0. **Left: 3.6 and 3.7 are still refused.** Neither could be installed to test: the conda-forge packages at hand end at 3.4.16, and Debian unstable at 3.5.30 |
 | W1 | A module that caches a tensor was served with the initial weights' cache | Every pass gets a fresh module | [test_every_version_is_served_and_trained_with_its_own_weights](../tests/learning/test_served_weights.py) | Seen failing on 0.2.0, also for closures and aliases. 15 timm architectures pass `benchmarks/models/architectures.py` |
 | W2 | The ONNX graph was compared with PyTorch only on the first weights | Every version is compared with a fresh module, and INT8 with the quantised graph; PyTorch or float32 serves on a mismatch | [test_every_version_is_served_and_trained_with_its_own_weights](../tests/learning/test_served_weights.py), [test_an_int8_version_whose_graph_is_stale_is_served_by_pytorch](../tests/learning/test_served_weights.py) | Seen failing on 0.2.0. The check is one probe row, so it misses a branch that this row does not reach |

@@ -24,7 +24,7 @@ hung disk of C3, and etcd's learner flag. Parts of C6, C7 and C10 are **left**. 
 | C12 | A delayed `resume` undid a later `freeze` | A command keeps one revision across its attempts | [test_a_command_that_a_later_one_overtakes_fails](../tests/coordinator/api/test_operations.py) | Fails on 0.1.0 |
 | C13 | Health was good while nothing could commit | Disk probes, store reads and close errors give a `blocked_reason` | [test_health_and_status_say_why_no_round_can_commit](../tests/coordinator/test_health.py) | Fails on 0.1.0 |
 | C14 | An impaired leader made every round 30 s late | The closer is chosen among the replicas that can close | [test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes](../tests/coordinator/test_health.py) | **Not reproduced**; traced by reading |
-| C15 | Booting boxes delayed the start of replicas | Replicas' TLS handshakes overtake the boxes' | [test_a_replicas_handshake_overtakes_those_of_boxes](../tests/coordinator/api/test_transport.py) | **Not reproduced** as reported, in 4 runs. A restart under 2,000 booting boxes took 26 s, and now 5-6 s |
+| C15 | Booting boxes delayed the start of replicas | Replicas' TLS handshakes overtake the boxes' | [test_a_replicas_handshake_overtakes_those_of_boxes](../tests/coordinator/transport/test_transfers.py) | **Not reproduced** as reported, in 4 runs. A restart under 2,000 booting boxes took 26 s, and now 5-6 s |
 | C16 | A slow close logged a lost catalog | No takeover while a healthy replica is closing | [test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes](../tests/coordinator/test_health.py) | **Not reproduced**; traced by reading |
 | C, etcd | A restart marked voters as learners, which breaks an upgrade to 3.6 | Restarts promote nobody, and 3.6 is refused | [test_an_untested_etcd_is_refused](../tests/coordinator/consensus/test_stores.py) | **Not reproduced**: the flag was not inspected, and 3.6 was not run. A replaced member still gets it before 3.5.20 |
 | L1 | A label trained the wrong task | Answers are kept per task; a label takes `task`, or is `ambiguous` | [test_label_for_an_id_of_several_tasks_needs_its_task](../tests/box/serving/test_labels.py) |  |

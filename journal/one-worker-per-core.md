@@ -10,12 +10,12 @@ AMD EPYC, medians of three runs) found these on-time frames a second on four cor
 | The runtime alone, one process for each core | 2,994 | 1,244 | 538 | 350 |
 | 0.4.0 | 1,632 | 326 | 374 | 132 |
 | mosec | 2,316 | 1,048 | 518 | 326 |
-| Each batch divided among threads; some were late | 1,778 | 551 | 396 | 222 |
+| Each batch [divided among threads](alternatives/sharded_batches.patch), on eedcd8e; some were late | 1,778 | 551 | 396 | 222 |
 | One server for each core | 2,792 | 886 | 516 | 290 |
 | **Independent threads on one session**, without HTTP | 2,896 | 1,009 | 543 | 310 |
 
 One server for each core would need a balancer, and could not order a swap. OpenVINO gained at most 15%, compiled a version 5 to 9 times
-as slowly and changed 1.4% of the answers. A model with half the blocks gave 1.8 times the rate for about 4 points; it is not built.
+as slowly and changed 1.4% of the answers. A [smaller model for surges](surge-model.md) is not built.
 
 **Roofline.** That EPYC peaks at 415 GMAC/s a core in INT8, which is 1,246 frames/s at 96 px and 229 at 224 px; the runtime reached 67 to 76%.
 The figures below are from a 2.1 GHz Xeon guest whose other 24 vCPUs were busy. Its speed varied by half between minutes, and a row

@@ -30,8 +30,8 @@ A real metered server (`benchmarks/serving/priorities.py --surge-per-s 640`, 40 
 and 240 other requests/s with none late. Those frames are evenly spaced, and the timeout alone also served all of them, with 260 others/s.
 
 With `SIZE=224 --device native` beside 300/s, that benchmark's ResNet-18 answered only about 29 frames/s in all, under the hazards' own rate.
-The cause of that low capacity was not examined. It answered 352 of 1,049 hazard frames in time with a priority, and 84 without; 8 and 9 replies of
-11,500 were late. **So the target is not shown for a real ResNet-18.**
+The model was in float32, as we found later. It answered 352 of 1,049 hazard frames in time with a priority, and 84 without; 8 and 9 replies of
+11,500 were late. [Later runs in INT8](one-worker-per-core.md#250-jpeg-frames-a-second-on-four-cores) had 13,785 of 13,795 in time.
 
 ## Pipelines
 

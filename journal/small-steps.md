@@ -26,7 +26,7 @@ on, nothing is promised, and `enroll` asks. The fleet's size now only selects a 
 | Option | Outcome |
 | --- | --- |
 | Keep patching the withholding | Rejected: two rows above have no fix |
-| Make every variant public, and drop the rule | Rejected. In a model's simulation of 18 boxes that meet six drifts one by one, the drifted error fell by 4.1, -0.1 and 0.1 points on three seeds, and any box could read one box's step |
+| Make every variant public, and drop the rule ([patch](alternatives/public_and_more_variants.patch), against eedcd8e) | Rejected. In a model's simulation of 18 boxes that meet six drifts one by one, the drifted error fell by 4.1, -0.1 and 0.1 points on three seeds, and any box could read one box's step |
 | A small fleet trains only private variants | Rejected: they have no accuracy gate, and the training is lost when the fleet grows |
 | A setting in each replica's configuration | Rejected: replicas could disagree. The file gives only the initial value |
 | On for `init` with no box | Rejected: that is the default of `init`, and fleets of any size are then built by `enroll` |
