@@ -26,6 +26,7 @@ import mirabel
 GROUP_SIZE, AUGMENTED_GROUP_COUNT = 64, 4
 PATCH_SIDE_MAX = 6
 COUNT_SOFTNESS = 0.1
+PROGRESS_STEP_COUNT = 50
 
 
 def compute_loss(
@@ -111,7 +112,8 @@ def fine_tune(backbone: nn.Module, spec: mirabel.ModelSpec, data, arguments) -> 
     with ThreadPoolExecutor(worker_count, "group", torch.set_num_threads, thread_counts) as pool:
         for epoch in range(arguments.epochs):
             losses = []
-            for rows in torch.randperm(len(data.inputs)).tensor_split(batch_count):
+            batches = torch.randperm(len(data.inputs)).tensor_split(batch_count)
+            for step_count, rows in enumerate(batches, start=1):
                 results = pool.map(
                     compute_gradients, range(group_count), rows.tensor_split(group_count)
                 )
@@ -121,6 +123,8 @@ def fine_tune(backbone: nn.Module, spec: mirabel.ModelSpec, data, arguments) -> 
                 optimizer.step()
                 schedule.step()
                 losses += group_losses
+                if step_count % PROGRESS_STEP_COUNT == 0:
+                    print(f"  step {step_count} of {batch_count}", flush=True)
             mean_loss = np.mean(losses)
             print(f"Epoch {epoch + 1} of {arguments.epochs}: loss {mean_loss:.3f}", flush=True)
     return heads
