@@ -101,6 +101,27 @@ def test_single_late_labels_wait_until_three_boxes_have_one(has_variant):
     assert not any(variant.error_rates)
 
 
+def route_single_frames(brightnesses, seed, label_count):
+    """Each box has `label_count` late labels, all of one frame."""
+    counts = tuple(int(task < label_count) for task in range(3))
+    summaries = {}
+    for index, brightness in enumerate(brightnesses):
+        signature = create_signature(brightness, [seed, index], 1)
+        fields = {"drift_scores": (20, 0, 0), "signature": signature, "is_late": True}
+        record = TrainingRecord(counts, counts, (1, 0, 0), 1, **fields)
+        summaries[str(index)] = UpdateSummary(record, 1.0)
+    return route_updates(create_signed_base().table, 10, RoundUpdates(summaries, summaries), True)
+
+
+@pytest.mark.parametrize("label_count", [1, 3])
+def test_single_late_frames_are_grouped_by_their_drift(label_count):
+    for seed in range(300):
+        routing = route_single_frames([NIGHT] * 3 + [FOG] * 2, seed, label_count)
+        assert routing.rejected == dict.fromkeys("34", "too_few_contributors"), seed
+        ((_, box_ids, entry),) = routing.routes.values()
+        assert (sorted(box_ids), entry.private_box_ids) == ([*"012"], None)
+
+
 def test_three_boxes_that_met_a_drift_one_by_one_found_a_shared_variant():
     signature = create_signature(NIGHT)
     privates = ({"private_box_ids": frozenset({f"{x}0_0"}), "signature": signature} for x in "ab")

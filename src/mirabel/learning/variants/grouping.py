@@ -36,6 +36,7 @@ class Signature(NamedTuple):
     position: Array | None  # `None` if its inputs show no drift from the model that it trained
     sketch: bytes
     noise: float = 0.0  # a squared distance by which `position` may stray
+    is_sparse: bool = False  # of too few late labels for a private variant, perhaps of one frame
 
 
 class Drift(NamedTuple):
@@ -51,7 +52,8 @@ def find_drifts(signatures: Mapping[str, Signature]) -> list[Drift]:
     located = np.flatnonzero(has_position)
     positions = np.array([items[row].position for row in located])
     noises = np.array([items[row].noise for row in located])
-    groups = [located[rows] for rows in group_signatures(positions, noises)]
+    is_sparse = np.array([items[row].is_sparse for row in located], bool)
+    groups = [located[rows] for rows in group_signatures(positions, noises, is_sparse)]
     groups += cluster_sketches(sketches, np.flatnonzero(~has_position))
     drifts = []
     for rows in filter(len, groups):

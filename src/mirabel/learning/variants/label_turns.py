@@ -19,12 +19,16 @@ from mirabel.learning.variants.late_labels import (
     LateDrift,
     choose_drift,
     find_late_rows,
-    find_near_rows,
     group_rows,
     locate_rows,
 )
 from mirabel.learning.variants.selection import TrainingFocus, VariantSelector
-from mirabel.learning.variants.signatures import describe_frames, encode_signature, is_separable
+from mirabel.learning.variants.signatures import (
+    describe_frames,
+    encode_signature,
+    find_near_rows,
+    is_separable,
+)
 from mirabel.scheduling.detection import SCORE_MAX
 
 ROUND_INTERVAL = 4

@@ -22,6 +22,7 @@ from mirabel.learning.variants.signatures import (
     decode_signature,
     describe_frames,
     encode_signature,
+    find_near_rows,
     is_same_drift,
     is_separable,
     measure_distance,
@@ -33,8 +34,6 @@ _MARGIN, _FILTER_MARGIN = 8.0, 16.0
 _GROUP_ROW_COUNT_MIN = 8
 _ROW_COUNT_MAX = 512
 _DRIFT_COUNT_MAX = 8  # bounds the size of a `LabelFilter`; other drifts wait
-# A frame is of a drift within `SCENE_DISTANCE`, or this share of its distance from normal frames.
-_RADIUS_FRACTION = 0.5
 # A box turns to late labels once they are this share of its recent labels, or this many wait.
 # So a few frames that only resemble a drift do not take it away from the others.
 _START_FRACTION, _START_ROW_COUNT = 0.1, 32
@@ -211,13 +210,6 @@ def _select_rows(rows: LabelRows, selection: Array | slice) -> LabelRows:
 def locate_rows(space: SignatureSpace, rows: LabelRows) -> Array:
     positions: Array = np.nan_to_num(space.locate_statistics(rows.statistics), posinf=0, neginf=0)
     return positions
-
-
-def find_near_rows(positions: Array, center: Array) -> Array:
-    magnitudes = np.linalg.norm(positions, axis=1)
-    radii = np.maximum(SCENE_DISTANCE, _RADIUS_FRACTION * magnitudes)
-    is_near: Array = np.linalg.norm(positions - center, axis=1) < radii
-    return is_near
 
 
 def _is_same_group(

@@ -25,6 +25,8 @@ SCENE_DISTANCE = 11.0  # as `DRIFT_DISTANCE`, for one scene or a view that hardl
 _VARIED_VARIANCE = 0.42  # of varied scenes, as a fraction of the variance of the gate's frames
 # Two signatures are of one drift within the first distance, or this fraction of its magnitude.
 _RADIUS_MIN, _RADIUS_FRACTION = 4.4, 0.17
+# A frame is of a drift within `SCENE_DISTANCE`, or this share of its distance from normal frames.
+_FRAME_RADIUS_FRACTION = 0.5
 _COLOUR_STATISTIC_COUNTS = (35, 55)  # without and with texture
 _ENERGY_COUNT = 8  # of each channel
 _DISTANCE_RATIO_MAX = 0.7  # to the other signature, over that to the normal frames
@@ -234,6 +236,14 @@ def is_same_drift(position: Array, known: Array, noise: float = 0.0) -> bool:
     return is_separable(known) and measure_distance(position, known) <= distance_max
 
 
+def find_near_rows(positions: Array, center: Array) -> Array:
+    """Mark the `positions` of single frames that are of the conditions at `center`."""
+    magnitudes = np.linalg.norm(positions, axis=1)
+    radii = np.maximum(SCENE_DISTANCE, _FRAME_RADIUS_FRACTION * magnitudes)
+    is_near: Array = np.linalg.norm(positions - center, axis=1) < radii
+    return is_near
+
+
 def estimate_variance(positions: Array) -> float:
     """Use consecutive differences: they are small for video, and one change hardly counts."""
     if len(positions) < 2:
@@ -254,8 +264,11 @@ def compute_noise(positions: Array, is_fixed: bool = False) -> float:
     return float((SCENE_DISTANCE**2 - DRIFT_DISTANCE**2) * similarity + sampling)
 
 
-def group_signatures(positions: Array, noises: Array) -> list[Array]:
-    """Partition the rows by drift, the largest group first. Each group takes linear time."""
+def group_signatures(positions: Array, noises: Array, is_sparse: Array) -> list[Array]:
+    """Partition the rows by drift, the largest group first. Each group takes linear time.
+
+    One or two rows with `is_sparse` join a group as single frames would on one box.
+    """
     groups: list[tuple[Array, Array]] = []  # each has its center and its rows
     remaining = np.arange(len(positions))
     while len(remaining):
@@ -273,11 +286,15 @@ def group_signatures(positions: Array, noises: Array) -> list[Array]:
         remaining = remaining[~is_near]
     merged: list[tuple[Array, Array]] = []
     for center, rows in sorted(groups, key=lambda group: -len(group[1])):
-        distances = [measure_distance(center, other) for other, _ in merged]
-        # A class mix can move a box or two that far from the others.
-        if len(rows) < 3 and min(distances, default=math.inf) <= compute_radius(center):
-            index = int(np.argmin(distances))
-            merged[index] = (merged[index][0], np.concatenate([merged[index][1], rows]))
-        else:
-            merged.append((center, rows))
+        if len(rows) < 3 and merged:
+            distances = [measure_distance(center, other) for other, _ in merged]
+            nearest, members = merged[index := int(np.argmin(distances))]
+            is_frame = is_sparse[rows].all() and distances[index] < measure_distance(center)
+            # A class mix can move a box or two by the radius from the others.
+            if distances[index] <= compute_radius(center) or (
+                is_frame and find_near_rows(center[None], nearest)[0]
+            ):
+                merged[index] = (nearest, np.concatenate([members, rows]))
+                continue
+        merged.append((center, rows))
     return [rows for _, rows in merged]
