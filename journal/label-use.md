@@ -113,7 +113,7 @@ whole store once the epochs have run. The others become exceptions. `arrival_cou
 - **Turns.** Every fourth round, the agent finds the labels that the trainer's focus defers, and picks one of their models. A second learner trains it,
   so the drift's store, alignment and trials are undisturbed, and no camera changes its model.
 - **Eviction** takes segments with only used labels first. The writer first counted its drops by the stored update's start, and a tester saw 4,435 "dropped" of
-  17,065 labels that had all counted: a busy box's trainer holds labels that the log has evicted. Now the trainer accounts for what it has read.
+  17,065 labels that had all counted: a busy box's trainer holds labels that the log has evicted. See [the accounting](#the-accounting).
 - **The upgrade.** 0.4.0 stored the log's end with an update, which is past the labels that came after the trainer's stop. Its records name a round, but
   one flush late. So the new box looks for the run of records with the update's six counts.
 
@@ -123,6 +123,38 @@ whole store once the epochs have run. The others become exceptions. `arrival_cou
 | Switch the served variant for a turn, as late labels do | A drifted camera would lose its model for a round |
 | Rewrite segments with only their unused labels | Positions are offsets. A busy box's log lasts 11 minutes, and a turn comes every 8 |
 | Train again on all of 0.4.0's last two rounds | They would count twice. It remains the fallback if no run matches |
+
+## The accounting
+
+In one of eight runs with rollbacks and a small log, 2 of a box's 243 labels were neither counted nor reported as dropped. The writer counted the evicted labels that
+the trainer had not read, and the trainer the others, so its death lost that count too.
+
+`tests/box/agent/test_label_accounting.py` runs the real agent, trainer, log and outbox on a virtual clock, with evictions, drifts, rejections, rollbacks,
+outages, starvation and restarts. It then stops the labels, and requires that counted and dropped ones add up to the accepted ones. Its first form failed with 9 of 12 seeds.
+
+| Fault | Fix |
+| --- | --- |
+| An update used up every earlier label that the trainer had no row for: evicted ones, and those of a task that a rollback had removed | The trainer tracks every position that it reads, and an update uses up only those that it trained on |
+| Evicted labels that a trainer held went unreported after its restart, a reboot or a rollback | The writer leaves their positions in a tombstone. Only the agent reports drops, by comparing tombstones with the verdict |
+| The review for a turn took labels after the used position for the trainer's own. If it had deferred them at an onset, they waited until a later label counted. This fits the 2 of 243 | The labels that an idle trainer has had always qualify for a turn |
+| The drops past 8,192 exceptions were only in the agent's memory | They are stored beside the update |
+| An agent that restarted with an outdated model failed on its first labels | It judges a camera's first view only once it has a model |
+
+The third and the last appeared only after the first two were fixed, in 5 of 120 seeds.
+
+The cost: an evicted label now counts only in the round of its eviction, and not if the agent restarts in it. Before, the trainer's store could carry it further.
+By default the log has room for more labels than the store, so this needs a small `label_log_bytes_max`, or frames so large that both reach their limit of 256 MiB.
+An eviction of unused labels costs two fsyncs. If the disk refuses the tombstone, they are reported at once, and may yet count.
+
+| Option, not built | Why not |
+| --- | --- |
+| Report every evicted unused label | That gave the 4,435 false drops above |
+| The trainer publishes what it holds in shared memory | A reboot loses it, and labels evicted while it is stopped are missing |
+| Refuse labels while the log is full of unused ones | A long outage would keep the oldest labels in place of the newest |
+
+**Boxes of 0.4.0** cannot be helped, as its source shows. The first step moves a label's weight into the round, and a new round or base discards that.
+Its `accept_status` only logs. If a replica hid the new round, the box would at most send the same bytes again. Counting those in a later round breaks P4, and after a rollback
+would apply a step of the withdrawn model.
 
 ## Late labels on real boxes
 

@@ -57,6 +57,26 @@ A model of scales did leak. With one box of 80 labelled frames, two of 2 and two
 The rule now counts only updates that keep a weight, and no aligned update for the scales, where it is a known return to the stable model. Each shard is also limited to two thirds of each part's squared lengths.
 A member that subtracts its own update can still come near another's, if the third is short.
 
+## Single frames
+
+A test on real boxes failed rarely: three boxes with one late label each of one drift were rejected as too few in every round.
+The first pass measures from a seed that is itself one frame, with the noise of only the other frame, and the merge of small groups allowed for no noise.
+The noise was also divided by the labels, although three tasks' labels can share a frame. The signatures never change, so neither did the result.
+
+Now one or two updates of under 16 late labels join the nearest group by the rule that a box applies to single frames (`find_near_rows`).
+The rule of three contributors is unchanged. These are 5,000 triples each of that test's 28 px frames, whose normal brightness is 140:
+
+| Brightness of the three | Split before | Split now |
+| --- | --- | --- |
+| 50, 50, 50 | 158 | 0 |
+| 225, 225, 225 | 324 | 1 |
+| 50, 50, 225 | 5,000 | 5,000 |
+| 50, 50, 100 | 5,000 | 4,729 |
+| 225, 225, 180 | 5,000 | 4,166 |
+| 50, 50, 80 | 4,648 | 97 |
+
+The last rows are the cost: a frame of a milder form of a drift can now join it, as it would on one box.
+
 ## Revocation
 
 Labels used to revoke a variant only on their own box, and that box then stopped training it, so the buses with no label kept a harmful variant and lost its best correction.

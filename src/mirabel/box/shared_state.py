@@ -40,8 +40,9 @@ SWAP_COUNT_MAX = 32
 LABEL_FLUSH_COUNT_MAX = 128
 LABEL_ID_WARNING_S = 86_400
 
-Process = Literal["server", "trainer", "agent"]
-_PROCESSES: tuple[Process, ...] = ("server", "trainer", "agent")
+# The server counts the last, which is an eviction that could leave no tombstone.
+DropCause = Literal["disk", "count", "unwritable"]
+_DROP_CAUSES: tuple[DropCause, ...] = ("disk", "count", "unwritable")
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
@@ -195,8 +196,7 @@ class SharedState:
         self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
-        self._dropped_label_counts = _allocate_counters(len(_PROCESSES))
-        self.trainer_log_position = _allocate_counters(1)  # the trainer has read the log up to it
+        self._dropped_label_counts = _allocate_counters(len(_DROP_CAUSES))
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
@@ -364,17 +364,17 @@ class SharedState:
             content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
-    def record_dropped_labels(self, process: Process, label_count: int) -> None:
+    def record_dropped_labels(self, cause: DropCause, label_count: int) -> None:
         """Count and log labels that no update has trained on, and now none will."""
         if label_count:
-            self._dropped_label_counts[_PROCESSES.index(process)] += label_count
-            limit = "count" if process == "agent" else "disk"
+            self._dropped_label_counts[_DROP_CAUSES.index(cause)] += label_count
+            limit = "count" if cause == "count" else "disk"
             logger.warning("labels_dropped", extra={"limit": limit, "label_count": label_count})
 
     def count_dropped_labels(self) -> dict[str, int]:
         """Return their number by the limit."""
-        server_count, trainer_count, agent_count = self._dropped_label_counts
-        return {"disk": server_count + trainer_count, "count": agent_count}
+        evicted_count, excess_count, unwritable_count = self._dropped_label_counts
+        return {"disk": evicted_count + unwritable_count, "count": excess_count}
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""

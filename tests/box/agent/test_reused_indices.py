@@ -54,7 +54,7 @@ async def test_labels_train_only_the_task_and_class_that_they_named(
     await box.boot()
     await install_tasks(box, task)
 
-    learner = Mock(drop_evicted_labels=Mock(return_value=0))
+    learner = Mock()
     trainer = Trainer(box.data_dir, model, lambda _: learner, Mock(), Mock(), SharedState(model))
     trainer.accept_job(await box.receive_job(), 0.0)
     assert learner.add_examples.call_args.args[0].labels.tolist() == [1, *expected_labels]

@@ -1,12 +1,16 @@
+import errno
 import resource
 import signal
 import struct
 import zlib
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from mirabel.box.storage import label_log
+from mirabel.box.storage.evicted_labels import settle_evicted_labels
 from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord, pack_position
 from mirabel.learning.training.unused_labels import UsedLabels
 from tests.support.learning import create_data, load_small_model, serve_examples
@@ -42,7 +46,17 @@ def test_reader_yields_each_record_once_across_writer_restarts(tmp_path, example
     np.testing.assert_array_equal(records[0].examples.inputs, examples.inputs)
 
 
-def test_unused_labels_outlast_newer_used_ones_and_their_eviction_is_counted(tmp_path, examples):
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_unused_labels_outlast_newer_used_ones_and_their_eviction_is_counted(
+    tmp_path, monkeypatch, examples, is_disk_full
+):
+    def count_dropped_labels():
+        end_position = pack_position(label_log.find_log_start(tmp_path))
+        return sum(dropped_counts) + settle_evicted_labels(tmp_path, end_position, used, used)
+
+    if is_disk_full:
+        error = OSError(errno.ENOSPC, "no space")
+        monkeypatch.setattr(label_log, "write_tombstone", Mock(side_effect=error))
     dropped_counts, used = [], UsedLabels()
     writer = LabelLogWriter(tmp_path, BYTES_MAX, 1, lambda: used, dropped_counts.append)
     writer.append_record(LabelRecord(0, examples))
@@ -51,12 +65,13 @@ def test_unused_labels_outlast_newer_used_ones_and_their_eviction_is_counted(tmp
         writer.append_record(LabelRecord(time_s, examples))
         used = UsedLabels.create(pack_position(writer.end), deferred)
     times_s = read_times(LabelLogReader(tmp_path))
-    assert (times_s[0], times_s[-1], len(times_s) < 500, sum(dropped_counts)) == (0, 1000, True, 0)
+    assert (times_s[0], times_s[-1], len(times_s) < 500) == (0, 1000, True)
+    assert count_dropped_labels() == 0
     for time_s in range(1001, 2001):  # an outage
         writer.append_record(LabelRecord(time_s, examples))
     writer.close()
     first_time_s = read_times(LabelLogReader(tmp_path))[0]
-    assert sum(dropped_counts) == 2 + 3 * (first_time_s - 1001) > 2
+    assert count_dropped_labels() == 2 + 3 * (first_time_s - 1001) > 2
     assert sum(path.stat().st_size for path in tmp_path.glob("labels/*")) <= BYTES_MAX
 
 

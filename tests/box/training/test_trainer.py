@@ -1,8 +1,6 @@
 import contextlib
-import functools
 import math
 import os
-import shutil
 import time
 from pathlib import Path
 
@@ -13,7 +11,7 @@ import pytest
 
 from mirabel.box import sealed_files
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
@@ -24,7 +22,6 @@ from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -322,26 +319,3 @@ def test_nothing_is_trained_from_a_corrupt_file_until_it_is_repaired(
     path.write_bytes(content)
     trainer.accept_job(job, 0.0)
     assert collect_checkpoints(trainer, channel, range(101))[-1][1].payload
-
-
-@pytest.mark.parametrize("has_compute", [True, False])
-def test_evicted_labels_count_as_dropped_only_if_nothing_can_train_on_them(
-    tmp_path, channel, job, has_compute
-):
-    policy, state = get_policy("dpp", {"training.store_bytes_max": 1}), SharedState(MODEL)
-    learner = VariantLearner(MODEL, policy, ComputeCosts(), seed=1)
-    trainer = Trainer(tmp_path, MODEL, lambda _: learner, NativeDevice(), channel, state)
-    shutil.rmtree(tmp_path / "labels")
-    record_drops = functools.partial(state.record_dropped_labels, "server")
-    writer = LabelLogWriter(
-        tmp_path, 1 << 16, 1, UsedLabels, record_drops, lambda: state.trainer_log_position[0]
-    )
-    examples = serve_examples(MODEL, MODEL.initialize_weights(1), create_data(10, seed=2), 1)
-    for _ in range(100):
-        writer.append_record(LabelRecord(time.time(), examples))
-        trainer.accept_job(job, 0.0)
-        collect_checkpoints(trainer, channel, [0] * 5 * has_compute)
-    writer.close()
-    kept_count = sum(len(record.examples) for record in LabelLogReader(tmp_path).read_records())
-    assert kept_count < 1000
-    assert state.count_dropped_labels()["disk"] == (0 if has_compute else 1000 - kept_count)

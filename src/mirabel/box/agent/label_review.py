@@ -7,10 +7,12 @@ from collections.abc import Callable, Iterator
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.round_machine import RoundMachine
 from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.box.training.label_positions import read_labels_again
 from mirabel.box.training.messages import TrainingJob
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.model import Model
 from mirabel.learning.variants.label_turns import find_waiting_labels
 from mirabel.learning.variants.late_labels import describe_unused_labels
 from mirabel.learning.variants.selection import VariantSelector
@@ -52,11 +54,24 @@ class LabelReviewer:
                 self._selector.observe_unused_labels(rows, job.key.round, time.monotonic())
             else:
                 trains_scales = not self._selector.inputs.follows_drifts
-                labels = await disk.run(find_waiting_labels, log, used, job.focus, trains_scales)
+                arguments = (log, used, job.focus, trains_scales, self._machine.idle_position)
+                labels = await disk.run(find_waiting_labels, *arguments)
                 self._machine.finish_turn_review(job.key, labels, time.monotonic())
             self._is_busy = False
             self._on_review()
 
     def _read_log(self, job: TrainingJob, log_end: LogPosition) -> Iterator[tuple[Examples, Array]]:
-        start = job.used_labels.get_first_unused_position()
-        return read_labels_again(self._context.config.data_dir, log_end, job.base.version, start)
+        """Omit the labels whose task or class the served version lacks."""
+        data_dir, start = self._context.config.data_dir, job.used_labels.get_first_unused_position()
+        model, is_exact = self._context.model, False  # every version has its tasks and classes
+        for examples, positions in read_labels_again(data_dir, log_end, job.base.version, start):
+            rows = model.can_train(examples.labels, examples.task_indices)
+            if not (is_exact or rows.all()):
+                model, is_exact = self._read_architecture(job.base), True
+                rows = model.can_train(examples.labels, examples.task_indices)
+            yield examples.select_rows(rows), positions[rows]
+
+    def _read_architecture(self, file: ModelFile) -> Model:
+        context = self._context
+        content = ModelStore(context.config.data_dir).read_model(file)
+        return context.model.read_architecture(content) if content else context.model

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirabel.box.config import BoxConfig
+from mirabel.box.storage.evicted_labels import read_evicted_positions
 from mirabel.box.storage.label_log import LogPosition
 from mirabel.box.storage.models import get_model_path
 from mirabel.box.training.core import encode_snapshot, resize_guidance
@@ -71,16 +72,19 @@ def _add_arrivals(
     config: BoxConfig, model: Model, job: TrainingJob, log_end: LogPosition, header: SnapshotHeader
 ) -> SnapshotHeader:
     """Give the update the weight of the stable model's labels since the last counted one."""
-    counts, unused = np.zeros(model.task_count, int), [np.zeros(0, np.int64)]
+    counts, all_positions = np.zeros(model.task_count, int), []
     used, start = header.next_used_labels, job.used_labels.get_first_unused_position()
     end = used.position
     for examples, positions in read_labels_again(config.data_dir, log_end, job.base.version, start):
+        all_positions.append(positions)
         rows = model.can_train(examples.labels, examples.task_indices)
-        unused.append(positions[rows & used.find_unused(positions)])
         rows &= (positions > job.used_labels.position) & (examples.variants == STABLE)
         rows[rows] = job.focus.label_filter.select_rows(examples.select_rows(rows))
         counts += np.bincount(examples.task_indices[rows], minlength=model.task_count)
         end = int(positions[rows].max(initial=end))
     record = replace(header.record, arrival_counts=tuple(counts.tolist()))
-    used = UsedLabels.create(end, np.concatenate(unused))
+    positions = np.unique(np.concatenate([*all_positions, read_evicted_positions(config.data_dir)]))
+    dropped_count = used.dropped_count
+    used = UsedLabels.create(end, positions[used.find_unused(positions)])
+    used = used._replace(dropped_count=dropped_count + used.dropped_count)
     return replace(header, record=record, next_used_labels=used)

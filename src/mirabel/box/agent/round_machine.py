@@ -14,7 +14,7 @@ is the only durable one: an accepted update is sent again if a directive shows t
 
 A label is used up only by a counted update that trained on it. `_record_counted` is that event,
 and nothing else moves `used_labels`. The next round's training waits for the verdict on the stored
-update, so no label is in two counted updates.
+update, so no label is in two counted updates. A job also omits the labels that `drop_labels` names.
 """
 
 import math
@@ -156,8 +156,10 @@ class RoundMachine:
         self._planner = UploadPlanner(round_period_s)
         self.invitation = Invitation(round_period_s, draw_fraction)
         self._log_end_position = 0
+        self.idle_position = 0  # as in `find_waiting_labels`
         self._turn_key: RoundKey | None = None  # whose turn has been reviewed
-        self.used_labels = used_labels
+        self.used_labels = self._job_used_labels = used_labels
+        self.dropped_end_position = 0  # no new update counts an earlier label
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
         self._pending_used_labels = stored_used_labels
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
@@ -207,6 +209,17 @@ class RoundMachine:
         if self._directive is not None:
             self.invitation.observe_labels(counts, self._directive.guidance, now_s)
             self._review_invitation(self._directive, now_s)
+
+    @property
+    def next_used_labels(self) -> UsedLabels:
+        """`used_labels`, if the update that awaits its verdict counts."""
+        return self.used_labels if self._pending_upload is None else self._pending_used_labels
+
+    def drop_labels(self, end_position: int) -> None:
+        """Count no label before `end_position` in a new update, unless one is being stored."""
+        if self._phase is not _Phase.STORING:
+            self.dropped_end_position = max(self.dropped_end_position, end_position)
+            self._job_used_labels = self.used_labels.drop_labels(self.dropped_end_position)
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
@@ -324,7 +337,7 @@ class RoundMachine:
             files,
             directive.guidance,
             self._get_stop_time_s(),
-            self.used_labels,
+            self._job_used_labels,
             self._get_turn(),
         )
 
@@ -335,7 +348,8 @@ class RoundMachine:
             return False
         self._turn_key = job.key
         may_wait = job.used_labels.exceptions or focus.label_filter.functions
-        return bool(may_wait or focus.clean_task_indices) and not has_recent_drift(
+        has_idled = self.idle_position > job.used_labels.position
+        return bool(may_wait or has_idled or focus.clean_task_indices) and not has_recent_drift(
             self._models.selector, onset_max_s
         )
 
@@ -385,6 +399,7 @@ class RoundMachine:
         self.invitation.record_counted()
         if self._pending_used_labels.position >= self.used_labels.position:
             self.used_labels = self._pending_used_labels
+            self._job_used_labels = self.used_labels.drop_labels(self.dropped_end_position)
 
     def _is_awaiting_verdict(self) -> bool:
         return self._pending_upload is not None and _get_key(self._pending_upload) != self.key
@@ -418,8 +433,10 @@ class RoundMachine:
         """Take the trainer's checkpoint, or its last finished step once the upload is due."""
         checkpoint, selector = self._checkpoint, self._models.selector
         # An update from before the alarm would count in the model that the box should leave.
-        is_usable = checkpoint and (
-            checkpoint.header.is_alarmed or not selector.get_focus().is_alarmed
+        is_usable = (
+            checkpoint
+            and (checkpoint.header.is_alarmed or not selector.get_focus().is_alarmed)
+            and checkpoint.header.start_position >= self.dropped_end_position
         )
         skip_reason = self._find_skip_reason()
         if checkpoint and is_usable and not skip_reason and not self._is_awaiting_verdict():
@@ -445,11 +462,14 @@ class RoundMachine:
     def _take_checkpoint(self, checkpoint: Checkpoint) -> list[Effect]:
         header, payload = checkpoint
         self._phase, self._checkpoint = _Phase.FINISHED, None
+        if self._get_turn() is None:
+            is_idle = payload is None and not header.is_step_pending
+            self.idle_position = self._log_end_position if is_idle else 0
         if payload is None:
             code = "no_compute" if header.is_step_pending else "nothing_new"
             return self._record_result(self.key.round, code)
         self._phase = _Phase.STORING
-        has_labels = header.next_used_labels != self.used_labels
+        has_labels = header.next_used_labels != self._job_used_labels
         payload = self.invitation.submit_update(payload, has_labels)
         return [StoreUpdate(self.key, payload, header.next_used_labels)]
 

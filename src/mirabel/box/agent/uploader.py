@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.label_drops import LabelDropper
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.agent.recovery import SERVING_FRACTION_MIN, recover_update
 from mirabel.box.agent.round_machine import (
@@ -82,6 +83,7 @@ class Uploader:
                 estimate_update_bytes(model, codec.get_update_bits(model.trains_scales))
             ),
         )
+        self._dropper = LabelDropper(context, self.machine, tasks, on_job_change)
 
     def get_announced_round(self) -> int:
         return self.machine.get_announced_round(pack_position(self._get_log_end()))
@@ -89,6 +91,7 @@ class Uploader:
     def observe_labels(self) -> None:
         counts, log_end = tuple(self._context.shared_state.labelled), self._get_log_end()
         self.machine.observe_labels(counts, pack_position(log_end), time.monotonic())
+        self._dropper.review_round()
 
     def accept_directive(self, directive: Directive) -> None:
         now_s = time.monotonic()
@@ -161,7 +164,8 @@ class Uploader:
         if checkpoint is not None:
             logger.info("update_recovered", extra={"round": job.key.round})
             release_free_memory()
-        empty = Checkpoint(CheckpointHeader(job.key, True, job.focus.is_alarmed), None)
+        used, start = job.used_labels, job.used_labels.get_first_unused_position()
+        empty = Checkpoint(CheckpointHeader(job.key, True, job.focus.is_alarmed, used, start), None)
         checkpoint = context.hooks.alter_checkpoint(checkpoint or empty)
         checkpoint = None if checkpoint.payload is None else checkpoint
         self.perform_effects(self.machine.finish_recovery(job.key, checkpoint, time.monotonic()))
@@ -169,8 +173,8 @@ class Uploader:
 
     async def _store_update(self, key: RoundKey, payload: Bytes, used_labels: UsedLabels) -> None:
         context, start_time_s = self._context, time.monotonic()
-        (start, earlier, _), (end, later, _) = self.machine.used_labels, used_labels
-        labels = LabelRange(unpack_position(start), unpack_position(end), (earlier, later))
+        (start, earlier, _), (end, later, count) = self.machine.used_labels, used_labels
+        labels = LabelRange(unpack_position(start), unpack_position(end), (earlier, later), count)
 
         def write_upload() -> Upload:
             digest = compute_digest(payload)
@@ -182,7 +186,8 @@ class Uploader:
             self.perform_effects(self.machine.fail_store(key, "byte_budget"))
             return
         try:
-            upload = await context.disk.run(write_upload)
+            async with self._dropper.lock:
+                upload = await context.disk.run(write_upload)
         except OSError as error:
             logger.error("update_write_failed", extra={"error": str(error)})
             self.perform_effects(self.machine.fail_store(key, "disk_error"))
@@ -248,6 +253,5 @@ class Uploader:
         logger.info("upload_verdict", extra=details | {"receipt": receipt and receipt.digest})
         previous = self.machine.used_labels
         self.perform_effects(self.machine.accept_status(upload, status))
-        if (used := self.machine.used_labels) != previous:
-            self._context.shared_state.record_dropped_labels("agent", used.dropped_count)
         self._on_job_change()
+        await self._dropper.drop_labels(self.machine.used_labels != previous)

@@ -100,8 +100,7 @@ class LabelQueue:
             bytes_max,
             segment_number_min,
             Outbox(config.data_dir).read_used_labels,
-            lambda label_count: shared_state.record_dropped_labels("server", label_count),
-            lambda: shared_state.trainer_log_position[0],
+            lambda label_count: shared_state.record_dropped_labels("unwritable", label_count),
         )
         self._failures = FailureLog("label_log_write")
         self._reader = LabelLogReader(config.data_dir)

@@ -13,7 +13,6 @@ import os
 import re
 import struct
 import zlib
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
@@ -22,6 +21,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
+from mirabel.box.storage.evicted_labels import write_tombstone
 from mirabel.common.files import remove_obsolete_file, sync_directory
 from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.examples import Examples
@@ -38,6 +38,7 @@ _RECENT_SEGMENT_COUNT = 2
 _MERGED_BYTES_MAX = 4 << 20
 _MERGED_SPAN_MAX_S = 2.5
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
+_RECORD_PREFIX = struct.Struct("<IIQ")  # and the length of its safetensors header
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
 _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _INPUT_DATATYPES = {"uint8": "U8", "float32": "F32"}
@@ -107,14 +108,12 @@ class LabelLogWriter:
         segment_number_min: int = 1,
         read_used_labels: Callable[[], UsedLabels] | None = None,
         record_dropped_labels: Callable[[int], None] | None = None,
-        get_read_position: Callable[[], int] = lambda: 0,
     ) -> None:
         """Readers skip the segments below `segment_number_min`, even if those were deleted.
 
-        Segments with unused labels are evicted last. `record_dropped_labels` gets their number,
-        except for those up to `get_read_position`, which the trainer accounts for.
+        Segments with unused labels are evicted last, and leave a tombstone. If the disk refuses
+        it, `record_dropped_labels` gets their number.
         """
-        self._get_read_position = get_read_position
         self._read_used_labels = read_used_labels or (lambda: UsedLabels((1 << 63) - 1))
         self._record_dropped_labels = record_dropped_labels or (lambda _: None)
         self._directory = _get_directory(data_dir)
@@ -223,28 +222,44 @@ class LabelLogWriter:
     def _evict_segments(self, paths: Sequence[Path]) -> None:
         """Make room for one more. The newest always stays, so that numbers are never reused."""
         sizes, used = {path: path.stat().st_size for path in paths}, self._read_used_labels()
-        counts = Counter(unpack_position(x).segment_number for x in used.list_exceptions().tolist())
+        numbers = {unpack_position(x).segment_number for x in used.list_exceptions().tolist()}
 
-        def is_needed(path: Path) -> bool:
+        def has_unused_labels(path: Path) -> bool:
             end = pack_position(LogPosition(int(path.name), sizes[path]))
-            has_unused = end > used.position or counts[int(path.name)] > 0
-            return has_unused or path in paths[-_RECENT_SEGMENT_COUNT:]
+            return end > used.position or int(path.name) in numbers
 
-        for path in sorted(paths[:-1], key=is_needed):
+        recent = paths[-_RECENT_SEGMENT_COUNT:]
+        for path in sorted(paths[:-1], key=lambda item: item in recent or has_unused_labels(item)):
             total_bytes = self._segment_bytes + sum(sizes.values())
             if total_bytes <= self._bytes_max and len(sizes) < SEGMENT_COUNT_MAX:
                 return
-            number, end = int(path.name), LogPosition(int(path.name), sizes.pop(path))
-            read_position = self._get_read_position()
-            start = max(used.position, read_position)
-            label_count = counts[number] * (pack_position(end) > read_position)
-            if pack_position(end) > start:
-                reader = LabelLogReader(self._directory.parent, number)
-                for record in reader.read_records(end):
-                    later_count = max(pack_position(reader.position) - start, 0)
-                    label_count += min(len(record.examples), later_count)
+            positions = np.array(_list_positions(path) if has_unused_labels(path) else [], np.int64)
+            if len(positions := positions[used.find_unused(positions)]):
+                try:
+                    write_tombstone(path, positions)
+                except OSError:  # a full disk needs the segment's space all the more
+                    self._record_dropped_labels(len(positions))
             remove_obsolete_file(path)
-            self._record_dropped_labels(label_count)
+            del sizes[path]
+
+
+def _list_positions(path: Path) -> list[int]:
+    """Return those of a segment's labels. It reads no inputs, since it runs in the server."""
+    positions: list[int] = []
+    offset, start = 0, pack_position(LogPosition(int(path.name), 0))
+    with (
+        contextlib.suppress(OSError, ValueError, LookupError, struct.error),
+        path.open("rb") as file,
+    ):
+        size = os.fstat(file.fileno()).st_size
+        while offset < size:
+            file.seek(offset)
+            length, _, text_bytes = _RECORD_PREFIX.unpack(file.read(_RECORD_PREFIX.size))
+            if text_bytes >= length or (offset := offset + _HEADER.size + length) > size:
+                break
+            row_count = msgspec.json.decode(file.read(text_bytes))["task_indices"]["shape"][0]
+            positions += range(start + offset + 1 - row_count, start + offset + 1)
+    return positions
 
 
 class LabelLogReader:

@@ -35,6 +35,7 @@ class LabelRange(NamedTuple):
     start: LogPosition
     end: LogPosition
     exceptions: tuple[bytes, bytes] = (b"", b"")
+    dropped_count: int = 0  # as in the end's `UsedLabels`; see `take_dropped_count`
 
 
 class _Record(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,6 +66,7 @@ class Outbox:
         self._header_path = data_dir / "update_header"
         self._position_path = data_dir / "label_position.json"
         self._refusal_path = data_dir / "refused_update"
+        self._dropped_count_path = data_dir / "update_dropped_count"
         self._labels: LabelRange | None = None  # of the update that `read_upload` returned
 
     def load_label_range(self, log_end: LogPosition) -> LabelRange:
@@ -106,13 +108,22 @@ class Outbox:
             label_exceptions=labels.exceptions if labels else (b"", b""),
             payload=memoryview(b""),
         )
-        remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
+        remove_obsolete_file(self._dropped_count_path)
+        remove_obsolete_file(self._position_path)  # the next write fsyncs its directory
         header = msgspec.msgpack.encode(record)
         write_atomically(self._header_path, header, mode=0o600)
         with open_replacement(self._path, mode=0o600) as file:  # the encoder would copy the payload
             file.write(header.removesuffix(_EMPTY_PAYLOAD))
             file.write(_PAYLOAD_PREFIX.pack(_BIN_32, len(upload.payload)))
             file.write(upload.payload)
+        if labels and labels.dropped_count:
+            write_atomically(self._dropped_count_path, b"%d" % labels.dropped_count)
+
+    def take_dropped_count(self) -> int:
+        """Return that of the stored update, once. Raise `OSError` or `ValueError` without one."""
+        dropped_count = int(self._dropped_count_path.read_bytes())
+        self._dropped_count_path.unlink()
+        return dropped_count
 
     def record_refusal(self, upload: Upload) -> None:
         write_atomically(self._refusal_path, _compute_header_checksum(upload).encode())

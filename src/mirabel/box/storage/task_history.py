@@ -4,6 +4,7 @@ Labels and answers are stored by index. A restore forgets what was published aft
 later model can give such an index another meaning.
 """
 
+import dataclasses
 import logging
 from pathlib import Path
 from typing import Literal, Self
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
 from mirabel.learning.model.examples import Examples
-from mirabel.learning.model.spec import TaskSpec, find_task_conflict
+from mirabel.learning.model.spec import NO_LABEL, TaskSpec, find_task_conflict
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +51,8 @@ class TaskHistory(Message, frozen=True):
                 known[index] = task
         return replace(self, tasks=tuple(known), changes=tuple(changes))
 
-    def select_examples(self, examples: Examples, version: int) -> Examples:
-        """Omit the rows whose task or class has another meaning in `version`."""
+    def mask_labels(self, examples: Examples, version: int) -> Examples:
+        """Put `NO_LABEL` in the rows whose task or class has another meaning in `version`."""
         is_omitted = np.zeros(len(examples), np.bool)
         for change in self.changes:
             is_omitted |= (
@@ -59,7 +60,9 @@ class TaskHistory(Message, frozen=True):
                 & (examples.task_indices == change.task_index)
                 & (examples.labels >= change.label_limit)
             )
-        return examples.select_rows(~is_omitted) if is_omitted.any() else examples
+        if not is_omitted.any():
+            return examples
+        return dataclasses.replace(examples, labels=np.where(is_omitted, NO_LABEL, examples.labels))
 
 
 def read_task_history(data_dir: Path) -> TaskHistory:

@@ -97,14 +97,16 @@ class TrainerCore:
         """Call this only while there is a `job`. `positions` is as in `UnusedLabels`."""
         if self._learner is None or self.job is None:
             raise RuntimeError("add_labels was called without a job")
-        self._learner.add_examples(examples, time_s, positions)
+        self._learner.track_labels(positions)
+        if (rows := examples.labels >= 0).any():
+            self._learner.add_examples(examples.select_rows(rows), time_s, positions[rows])
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
-    def restore_labels(self, read_log: LogReader, log_start_position: int, now_s: float) -> int:
-        """Call this after each job's `add_labels`. Return how many labels the log has dropped."""
+    def restore_labels(self, read_log: LogReader, evicted_positions: Array, now_s: float) -> None:
+        """Call this after each job's `add_labels`."""
         if self._learner is None or (job := self.job) is None:
-            return 0
-        dropped_count = self._learner.drop_evicted_labels(log_start_position)
+            return
+        self._learner.track_labels(evicted_positions)
         self._learner.restore_labels(read_log, now_s)
         if job.turn is not None and (self._turn is None or self._turn[0] != job.turn[0]):
             turn, base = job.turn
@@ -113,9 +115,9 @@ class TrainerCore:
                 learner = self._create_learner(model)
                 learner.start_round(weights, base.version, base.variant, job.used_labels)
                 learner.set_guidance(resize_guidance(job.guidance, model.task_count))
+                learner.track_labels(self._learner.unused_positions)
                 learner.load_turn(turn, read_log, now_s)
                 self._replace_turn((turn, learner))
-        return dropped_count
 
     def add_frames(self, frames: Array) -> None:
         """Take the unlabelled frames of the job's `focus.drifted_cameras`, oldest first."""
@@ -214,8 +216,9 @@ class TrainerCore:
             learner.count_untrained_examples()
         progress = learner.get_progress()
         next_used_labels = progress.used_labels if progress else job.used_labels
+        start, is_step_pending = job.used_labels.get_first_unused_position(), self._step is not None
         header = CheckpointHeader(
-            job.key, self._step is not None, job.focus.is_alarmed, next_used_labels
+            job.key, is_step_pending, job.focus.is_alarmed, next_used_labels, start
         )
         return Checkpoint(header, learner.build_update())
 
@@ -232,8 +235,9 @@ def encode_snapshot(
     if delta is not None:
         for name, tensor in model.view_parameters(delta).items():
             tensor -= base_weights[name]
+    start = header.used_labels.get_first_unused_position()
     return Checkpoint(
-        CheckpointHeader(header.key, True, header.is_alarmed, header.next_used_labels),
+        CheckpointHeader(header.key, True, header.is_alarmed, header.next_used_labels, start),
         encode_delta(model, policy, header.record, delta),
     )
 

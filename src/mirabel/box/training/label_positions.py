@@ -24,17 +24,16 @@ from mirabel.learning.model.examples import Examples
 def read_labels(
     reader: LabelLogReader, end: LogPosition, history: TaskHistory, version: int
 ) -> Iterator[tuple[LabelRecord, Array]]:
-    """Yield the next labels before `end` that `version` may be trained on, and their positions."""
+    """Yield the next labels before `end`, masked for `version`, and their positions."""
     positions: list[int] = []
 
-    def select_records() -> Iterator[LabelRecord]:
+    def mask_records() -> Iterator[LabelRecord]:
         for record in reader.read_records(end):
-            if examples := history.select_examples(record.examples, version):
-                stop = pack_position(reader.position) + 1
-                positions.extend(range(stop - len(examples), stop))
-                yield record._replace(examples=examples)
+            stop = pack_position(reader.position) + 1
+            positions.extend(range(stop - len(record.examples), stop))
+            yield record._replace(examples=history.mask_labels(record.examples, version))
 
-    for record in merge_records(select_records()):
+    for record in merge_records(mask_records()):
         row_count = len(record.examples)
         yield record, np.array(positions[:row_count], np.int64)
         del positions[:row_count]

@@ -41,6 +41,7 @@ class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):
     is_step_pending: bool  # the learner had work for which no idle units were left
     is_alarmed: bool = False  # as in the `TrainingFocus` that it was built with
     next_used_labels: UsedLabels = UsedLabels()  # once the update has counted
+    start_position: int = 0  # it counts no earlier label
 
 
 class Checkpoint(NamedTuple):

@@ -15,12 +15,8 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import (
-    LOG_POSITION_MAX,
-    LabelLogReader,
-    find_log_start,
-    pack_position,
-)
+from mirabel.box.storage.evicted_labels import read_evicted_positions
+from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.channel import TrainerChannel
@@ -62,7 +58,6 @@ class Trainer:
         self._shared_state = shared_state
         self._core = TrainerCore(create_learner, self._map_model_file, device)
         self._label_log = LabelLogReader(data_dir)
-        shared_state.trainer_log_position[0] = 0
         self._label_time_s = -math.inf
         self._task_history = read_task_history(data_dir)
         self._failed_files: set[ModelFile] = set()  # they are read again at the next job
@@ -83,13 +78,11 @@ class Trainer:
         if self._core.job is not None:
             data_dir, version = self._data_dir, self._core.job.base.version
             self._read_labels(version, now_s)
-            self._shared_state.trainer_log_position[0] = pack_position(self._label_log.position)
-            dropped_count = self._core.restore_labels(
+            self._core.restore_labels(
                 functools.partial(read_labels_again, data_dir, self._label_log.position, version),
-                pack_position(find_log_start(data_dir)),
+                read_evicted_positions(data_dir),  # after the log, so that no label is in neither
                 now_s,
             )
-            self._shared_state.record_dropped_labels("trainer", dropped_count)
         if self._has_mapped_file:
             self._release_memory()
 

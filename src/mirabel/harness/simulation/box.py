@@ -286,7 +286,9 @@ class SimulatedBox:
         if (job := self._machine.get_job()) and self._machine.begin_turn_review(job, now_s):
             log = self._trainer.read_log(job.used_labels.get_first_unused_position())
             trains_scales = self._context.model.trains_scales
-            waiting = find_waiting_labels(log, job.used_labels, job.focus, trains_scales)
+            waiting = find_waiting_labels(
+                log, job.used_labels, job.focus, trains_scales, self._machine.idle_position
+            )
             self._machine.finish_turn_review(job.key, waiting, now_s)
             self._review_choice(now_s)
         self._trainer.accept_job(self._machine.get_job(), now_s)

@@ -171,9 +171,6 @@ class LocalLearner:
         self._update_drifted_tasks(now_s)
         self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
 
-    def drop_evicted_labels(self, log_start_position: int) -> int:
-        return self.labels.drop_evicted_labels(log_start_position, self._store.get_positions())
-
     def earn_first_step(self) -> None:
         """Labels that are too few to earn a step get one."""
         self._sample_credit = max(self._sample_credit, self._settings.batch_size)

@@ -12,7 +12,7 @@ import numpy as np
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 
-# Bounds the memory during a long outage or freeze. Older labels are dropped.
+# Bounds the memory during a long outage or freeze. Older labels keep only their positions.
 _LABEL_COUNT_MAX = 1 << 18
 # Bounds a `UsedLabels` to about 30 kB. The default label log holds no more.
 _EXCEPTION_COUNT_MAX = 1 << 13
@@ -43,6 +43,11 @@ class UsedLabels(NamedTuple):
         differences = np.diff(positions[dropped_count:], prepend=0).astype("<i8").tobytes()
         return cls(position, differences and zlib.compress(differences, 1), dropped_count)
 
+    def drop_labels(self, end_position: int) -> "UsedLabels":
+        """Take the labels before `end_position` as used."""
+        exceptions = self.list_exceptions()
+        return self.create(max(self.position, end_position), exceptions[exceptions >= end_position])
+
     def list_exceptions(self) -> Array:
         """If `exceptions` is corrupt, there are none, so that no label counts twice."""
         try:
@@ -68,15 +73,24 @@ class UnusedLabels:
         self._rows = np.zeros(0, _DTYPE)
         self.deferred = np.zeros(0, _DTYPE)
         self.used = UsedLabels()
+        self.positions: Array = np.zeros(0, np.int64)  # sorted; also of the labels with no row
         self.sequence = 0  # of the newest label
 
     def __len__(self) -> int:
         return len(self._rows)
 
+    def track_labels(self, positions: Array) -> None:
+        """Keep these unused until a step trains on them, even if `add_labels` never gets them."""
+        known, positions = self.positions, positions[self.used.find_unused(positions)]
+        is_new = known.searchsorted(positions) == known.searchsorted(positions, "right")
+        if is_new.any():
+            self.positions = np.sort(np.concatenate([known, positions[is_new]]), kind="stable")
+
     def add_labels(
         self, examples: Examples, positions: Array, time_s: float, is_deferred: bool = False
     ) -> None:
         """Used labels are ignored. A deferred label may be added again, which restores it."""
+        self.track_labels(positions)
         rows = np.zeros(len(examples), _DTYPE)
         rows["position"], rows["task_index"] = positions, examples.task_indices
         rows["is_wrong"], rows["variant"] = examples.is_wrong, examples.variants
@@ -120,16 +134,8 @@ class UnusedLabels:
     def clear_marks(self) -> None:
         self._rows["is_trained"] = False
 
-    def drop_evicted_labels(self, log_start_position: int, stored_positions: Array) -> int:
-        """Drop and count the untrained labels that neither the log nor the store has."""
-        rows, label_count = self._rows, len(self._rows) + len(self.deferred)
-        if (is_lost := (rows["position"] < log_start_position) & ~rows["is_trained"]).any():
-            self._rows = rows[~is_lost | np.isin(rows["position"], stored_positions)]
-        self.deferred = self.deferred[self.deferred["position"] >= log_start_position]
-        return label_count - len(self._rows) - len(self.deferred)
-
     def use_labels(self, used: UsedLabels) -> None:
-        self.used = used
+        self.used, self.positions = used, self.positions[used.find_unused(self.positions)]
         self._rows = self._rows[used.find_unused(self._rows["position"])]
         self._add_deferred_rows(self._rows[:0])
 
@@ -148,11 +154,9 @@ class UnusedLabels:
         """
         if label_count == 0:
             return self.used
-        positions, is_unused = self._rows["position"], ~self._rows["is_trained"]
-        is_unused[label_count:] = True
-        position = max(int(positions[:label_count].max()), self.used.position)
-        unused_positions = np.concatenate([positions[is_unused], self.deferred["position"]])
-        return UsedLabels.create(position, unused_positions)
+        positions, is_trained = (self._rows[x][:label_count] for x in ("position", "is_trained"))
+        unused = np.delete(self.positions, self.positions.searchsorted(positions[is_trained]))
+        return UsedLabels.create(max(int(positions.max()), self.used.position), unused)
 
     def count_by_task(
         self, label_count: int, is_trained: bool = False

@@ -76,13 +76,18 @@ def find_waiting_labels(
     used: UsedLabels,
     focus: TrainingFocus,
     trains_scales: bool,
+    idle_position: int,
 ) -> WaitingLabels | None:
-    """Return the unused labels of `log` that a trainer with `focus` defers, if there are any."""
+    """Return the unused labels of `log` that a trainer with `focus` defers, if there are any.
+
+    It has had those up to `idle_position` and found nothing to train on, whatever the reason.
+    """
     parts = []
     for examples, positions in log:
         rows = used.find_unused(positions)
         examples, positions = examples.select_rows(rows), positions[rows]
         is_own = (positions > used.position) | np.isin(examples.variants, focus.earlier_variants)
+        is_own &= positions > idle_position
         is_own &= ~np.isin(examples.task_indices, focus.clean_task_indices * trains_scales)
         is_own &= focus.label_filter.select_rows(examples, focus.is_late)
         if examples := examples.select_rows(~is_own):

@@ -243,7 +243,7 @@ class VariantSelector:
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
             labels = LabelRows(statistics, tasks)
             is_late = self._late.add_labels(space, labels, *self._list_conditions(), now_s)
-            for key in new_cameras:
+            for key in new_cameras if self.version else ():  # no model has an error rate before
                 own = self._list_camera_tasks(key)
                 rows = np.isin(tasks, [*own]) & (examples.variants == STABLE) & ~is_late
                 if rows.any():

@@ -75,6 +75,10 @@ class VariantLearner:
     def is_awaiting_alignment(self) -> bool:
         return self._learner.is_awaiting_alignment
 
+    @property
+    def unused_positions(self) -> Array:
+        return self._learner.labels.positions
+
     def start_round(
         self,
         base_weights: Weights,
@@ -114,9 +118,9 @@ class VariantLearner:
                 examples, positions = examples.select_rows(rows), positions[rows]
         self._learner.add_examples(examples, now_s, positions)
 
-    def drop_evicted_labels(self, log_start_position: int) -> int:
-        """Return how many unused labels can no longer be trained on."""
-        return self._learner.drop_evicted_labels(log_start_position)
+    def track_labels(self, positions: Array) -> None:
+        """As in `UnusedLabels`."""
+        self._learner.labels.track_labels(positions)
 
     def restore_labels(self, read_log: LogReader, now_s: float) -> None:
         """Train on the deferred labels that suit the focus. It reads only after a change."""
@@ -144,15 +148,13 @@ class VariantLearner:
         self._restored_state = state
 
     def load_turn(self, turn: LabelTurn, read_log: LogReader, now_s: float) -> None:
-        """Take the labels of `turn` alone. Call this once on a new learner, after `start_round`."""
+        """Take the labels of `turn` alone. Call this once, after `track_labels`."""
         learner, selected = self._learner, turn.list_positions()
         onset_s = now_s if turn.focus.variant_task_indices else -math.inf
         self.set_focus(turn.focus._replace(onsets_s=(onset_s,) * self._model.task_count))
         for examples, positions in read_log(learner.labels.used.get_first_unused_position()):
             rows = np.isin(positions, selected)
             learner.add_examples(examples.select_rows(rows), now_s, positions[rows])
-            rows = ~rows & self._model.can_train(examples.labels, examples.task_indices)
-            learner.labels.add_labels(examples.select_rows(rows), positions[rows], now_s, True)
         learner.earn_first_step()
 
     def add_frames(self, frames: Array) -> None:
