@@ -9,14 +9,16 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import cast
 
 from aiohttp import StreamReader, web
 from aiohttp.typedefs import Handler
 
 from mirabel.coordinator.api.replies import RequestError, create_error_reply
-from mirabel.coordinator.transport.transfers import WRITE_TIMEOUT_S
 
+# A download is cut if one chunk takes this long. The box resumes it.
+WRITE_TIMEOUT_S = 120.0
 HEAD_BYTES_MAX = 32 << 10
 # The requests of one connection that have arrived and that no handler has yet.
 QUEUED_BYTES_MAX = 8 << 20
@@ -32,6 +34,8 @@ QUEUED_HEADER_COUNT_MAX = 32 * 128  # aiohttp's limits on requests, and on the h
 # A head is kept as bytes and as text, which takes up to four bytes a character.
 HEAD_EXPANSION_FACTOR = 5
 HEAD_COPY_COUNT = 3  # in a gateway, in its request to the replica, and in the replica
+DIVERTED_CHUNK_COUNT_MAX = 128  # one system call writes at most 1,024
+_FILLER = bytes(256 << 10)
 
 _current_connection = ContextVar["Connection"]("current_connection")
 
@@ -70,6 +74,14 @@ class ConnectionSet:
         return True
 
 
+@dataclass(slots=True)
+class _DivertedBody:
+    reader: StreamReader
+    bytes_max: int
+    chunks: list[bytes] = field(default_factory=list)
+    byte_count: int = 0
+
+
 class Connection(asyncio.Protocol):
     """Passes a transport's events to aiohttp. The application needs `track_request`."""
 
@@ -84,6 +96,7 @@ class Connection(asyncio.Protocol):
         self._buffer_bytes = self._queued_bytes = self._request_bytes = 0
         self._queued_line_count = 0
         self._is_upgraded = False
+        self._diverted: _DivertedBody | None = None
         self._write_timer: asyncio.TimerHandle | None = None  # while writing is paused
         self.accepted_at = time.monotonic()
         self.task: asyncio.Task[object] | None = None  # the handshake, and then each handler
@@ -140,6 +153,36 @@ class Connection(asyncio.Protocol):
             self._owner.exempt_connection(self)
         return response
 
+    async def read_arrived(self, reader: StreamReader, bytes_max: int) -> list[bytes]:
+        """Return what the kernel has of a body, whose `reader` is empty and lacks `bytes_max`.
+
+        These bytes bypass aiohttp, whose parser and reader would each copy them in small parts.
+        """
+        body = self._diverted = _DivertedBody(reader, bytes_max)
+        try:
+            chunk_count = -1
+            while self._diverted is body and chunk_count < (chunk_count := len(body.chunks)):
+                await asyncio.sleep(0)  # the event loop reads the socket once
+        finally:
+            self._end_diversion()
+        return body.chunks
+
+    def _divert_data(self, body: _DivertedBody, data: bytes) -> bytes:
+        """Return the part of `data` that is for aiohttp."""
+        body.chunks.append(chunk := data[: body.bytes_max - body.byte_count])
+        body.byte_count += len(chunk)
+        if body.byte_count == body.bytes_max or len(body.chunks) == DIVERTED_CHUNK_COUNT_MAX:
+            self._end_diversion()
+        return data[len(chunk) :]
+
+    def _end_diversion(self) -> None:
+        """The parser gets filler for the diverted bytes, so that it finds the body's end."""
+        body, self._diverted = self._diverted, None
+        if body is not None:
+            for offset in range(0, body.byte_count, len(_FILLER)):
+                self._protocol.data_received(_FILLER[: body.byte_count - offset])
+                body.reader.read_nowait()
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport, self.task = cast(asyncio.Transport, transport), None
         self._protocol = self._create_protocol()
@@ -148,6 +191,8 @@ class Connection(asyncio.Protocol):
         _current_connection.reset(token)
 
     def data_received(self, data: bytes) -> None:
+        if self._diverted is not None and not (data := self._divert_data(self._diverted, data)):
+            return
         body, previous_bytes = self._body, self._body.total_bytes if self._body else 0
         self._protocol.data_received(data)
         # aiohttp bounds the body that a handler reads. Only other bytes can be queued requests.
@@ -174,6 +219,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self._owner.remove_connection(self)
         self._cancel_write_timer()
+        self._diverted = None
         self._protocol.connection_lost(error)
         if self.task is None and self._body is not None and not self._body.is_eof():
             self._body.feed_eof()  # aiohttp would keep an answered request for 10 s to drain it
@@ -209,9 +255,13 @@ class Connection(asyncio.Protocol):
         self._owner.record_size(self, byte_count)
 
 
+CONNECTION = web.RequestKey("connection", Connection)
+
+
 @web.middleware
 async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-    return await _current_connection.get().handle_request(request, handler)
+    request[CONNECTION] = connection = _current_connection.get()
+    return await connection.handle_request(request, handler)
 
 
 def upgrade_connection() -> None:

@@ -20,11 +20,11 @@ from aiohttp.http import HttpProcessingError
 
 from mirabel.coordinator.transport.connections import (
     ANONYMOUS_BYTES_MAX,
+    WRITE_TIMEOUT_S,
     Connection,
     ConnectionSet,
     track_request,
 )
-from mirabel.coordinator.transport.transfers import WRITE_TIMEOUT_S
 from mirabel.coordinator.transport.turns import TurnQueue
 from mirabel.security.tls import REPLICA_PROTOCOL_NAME
 from mirabel.wire.stream import STREAM_PATH

@@ -21,9 +21,10 @@ import aiohttp
 from aiohttp import hdrs, web
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.api.bodies import READ_CHUNK_BYTES, STALL_TIMEOUT_S
+from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.storage.disk import check_free_space
+from mirabel.coordinator.transport.connections import CONNECTION, WRITE_TIMEOUT_S
 from mirabel.coordinator.transport.interim_replies import AWAITS_BODY
 from mirabel.coordinator.transport.turns import TurnQueue
 from mirabel.scheduling.upload_timing import WAIT_LIMIT_MAX_S
@@ -46,9 +47,8 @@ UNDELIVERED_BYTES_MAX = 64 << 10
 RECEIVE_BUFFER_BYTES = 256 << 10
 COPIED_BYTES_MAX = 16 << 20  # of a reply to a peer that is written at once
 WRITE_CHUNK_BYTES = 512 << 10
-PEER_WRITE_BYTES, PEER_CHUNK_COUNT_MAX = 2 << 20, 32
-# A download is cut if one chunk takes this long. The box resumes it.
-WRITE_TIMEOUT_S = 120.0
+FILE_WRITE_BYTES_MAX = 2 << 20
+PEER_CHUNK_COUNT_MAX = 512
 # aiohttp reuses the connection that has been idle longest, so a pool shrinks only to the number of
 # requests in this time. It is also shorter than a reboot, after which every pooled one is stale.
 CLIENT_KEEPALIVE_S = 2.0
@@ -107,19 +107,20 @@ class Transfers:
         start_offset, end_offset = offset, offset + (request.content_length or 0)
         if is_from_box:
             limit_receive_buffer(request)
-        request.content.set_read_chunk_size(READ_CHUNK_BYTES)
         try:
             while offset < end_offset:
                 if is_from_box:
                     await self.upload_turns.wait_for_turn(started_s)
                 request[AWAITS_BODY] = True
-                chunks = [await _read_chunk(request, end_offset - offset)]
-                size = len(chunks[0])
+                chunks = await _read_chunks(request, end_offset - offset, FILE_WRITE_BYTES_MAX)
+                size = sum(map(len, chunks))
                 # A peer's copy never resumes from this file, and each write costs a thread's turn.
-                size_max = 0 if is_from_box else min(end_offset - offset, PEER_WRITE_BYTES)
+                size_max = 0 if is_from_box else min(end_offset - offset, FILE_WRITE_BYTES_MAX)
                 while size < size_max and len(chunks) < PEER_CHUNK_COUNT_MAX:
-                    chunks.append(await _read_chunk(request, end_offset - offset - size))
-                    size += len(chunks[-1])
+                    chunks += await _read_chunks(
+                        request, end_offset - offset - size, size_max - size
+                    )
+                    size = sum(map(len, chunks))
                 request[AWAITS_BODY] = False
                 now_s, received_bytes = time.monotonic(), offset + size - start_offset
                 remaining_bytes = end_offset - start_offset - received_bytes
@@ -236,6 +237,18 @@ def abort_on_error(request: web.Request) -> Iterator[None]:
     except (OSError, aiohttp.ClientError):
         if request.transport is not None:
             request.transport.abort()
+
+
+async def _read_chunks(request: web.Request, remaining_bytes: int, bytes_max: int) -> list[bytes]:
+    """Wait for one chunk, and add what has arrived after it, up to about `bytes_max` in all."""
+    chunks, reader = [await _read_chunk(request, remaining_bytes)], request.content
+    while reader.exception() is None and (chunk := reader.read_nowait()):
+        chunks.append(chunk)  # the parser had paused
+    bytes_max = min(bytes_max, remaining_bytes) - sum(map(len, chunks))
+    if bytes_max > 0 and reader.exception() is None:
+        _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        chunks += await request[CONNECTION].read_arrived(reader, bytes_max)
+    return chunks
 
 
 async def _read_chunk(request: web.Request, remaining_bytes: int) -> bytes:
