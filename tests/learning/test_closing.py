@@ -323,6 +323,11 @@ def test_variants_run_only_the_rows_that_fit_in_their_budget(monkeypatch, pass_d
     assert [item.is_harmless for item in result.table.variants] == [False, False]
 
 
+@pytest.mark.parametrize(("pass_count_max", "expected_count"), [(1, 128), (0.1, 30), (0.001, 9)])
+def test_a_slow_gate_draws_fewer_probes(pass_count_max, expected_count):
+    assert len(CLOSER.gate.draw_probes(1, pass_count_max)) == expected_count
+
+
 def test_a_variant_is_not_harmless_without_gate_data():
     closer = RoundCloser(MODEL, get_policy("dpp"), None)
     result = close_round(closer, create_base({"task_indices": (1,)}), create_updates("rain", 3, 1))

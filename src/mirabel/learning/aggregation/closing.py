@@ -55,6 +55,9 @@ from mirabel.learning.variants.lifecycle import (
 
 logger = logging.getLogger(__name__)
 
+# Six models run on the probes, each unoptimised and on one thread, and so a few times as slowly.
+_PROBE_PASS_FRACTION = 1 / 50
+
 
 class BaseVersion(NamedTuple):
     version: int
@@ -195,7 +198,7 @@ class RoundCloser:
         plan = replace(plan, counted=dict(plan.counted))
         for variant, target in plan.targets.items():
             try:
-                total, offset = self._add_shards(base, plan, variant, totals)
+                total, offset = self._add_shards(base, plan, variant, totals, pass_count)
                 model, verdict = self._find_step(
                     base, plan, target, total, offset, reference, pass_count
                 )
@@ -276,7 +279,12 @@ class RoundCloser:
             plan.counted[box_id] = Contribution(variant, weight, note, task_weights)
 
     def _add_shards(
-        self, base: BaseVersion, plan: RoundPlan, variant: int, totals: Mapping[int, FloatArray]
+        self,
+        base: BaseVersion,
+        plan: RoundPlan,
+        variant: int,
+        totals: Mapping[int, FloatArray],
+        pass_count_max: float,
     ) -> tuple[FloatArray, FloatArray | float]:
         """Return the variant's total and `sum_offsets`. `plan.counted` gets their weights."""
         target, counted = plan.targets[variant], plan.counted
@@ -290,7 +298,7 @@ class RoundCloser:
             models = [(base.weights[number], weight) for number, weight in sources if number]
             offsets.append(sum_offsets(self._model, parent, models, sums))
         steps = [*map(np.add, sums, offsets)] if offsets else sums
-        inputs = self.gate.draw_probes(base.version)
+        inputs = self.gate.draw_probes(base.version, _PROBE_PASS_FRACTION * pass_count_max)
         factors = compute_shard_factors(self._model, parent, inputs, steps, weights)
         factors = np.minimum(factors, compute_length_factors(self._model, steps))
         scales = (factors / (factors @ weights)).tolist()

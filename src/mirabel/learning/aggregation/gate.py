@@ -28,6 +28,7 @@ _FEATURE_VALUE_COUNT_MAX = 50_000_000  # of the inputs of `compute_features`: 33
 _BATCH_SIZE = 256
 _REMEMBERED_MODEL_COUNT = 3  # one for each length of a step
 _PROBE_VALUE_COUNT = 250_000  # of the inputs of `draw_probes`: 9 of 96 x 96 x 3
+_PROBE_COUNT_MIN = 9  # however slow the gate is
 # A loss is noise unless it exceeds this many standard errors of McNemar's paired test.
 _STANDARD_ERROR_COUNT = 2.0
 
@@ -127,14 +128,17 @@ class ValidationGate:
         is_finite = np.isfinite(prediction.probabilities).all()
         return Verdict(None if is_finite else "the outputs are not finite")
 
-    def draw_probes(self, seed: int) -> Array:
+    def draw_probes(self, seed: int, pass_count_max: float = math.inf) -> Array:
         """Return gate frames in which half of the rows are mixed with noise or inverted.
 
-        No box knows them, and a drift's frames may be unlike the gate's.
+        No box knows them, and a drift's frames may be unlike the gate's. They are at most as many
+        as the inputs of `pass_count_max` passes, or `_PROBE_COUNT_MIN`.
         """
         generator = np.random.default_rng([seed, int(self._data_digest[:8], 16)])
         count = _PROBE_VALUE_COUNT // math.prod(self._model.spec.input_shape)
-        inputs = self._draw_inputs(min(max(count, 4), 128), generator)
+        count_max = pass_count_max * len(self._inputs) if len(self._inputs) else math.inf
+        count = int(min(max(count, 4), 128, max(count_max, _PROBE_COUNT_MIN)))
+        inputs = self._draw_inputs(count, generator)
         rows = inputs[::2].astype(np.float32)
         gains = generator.uniform(-1, 1, (len(rows), *[1] * (rows.ndim - 1)))
         noise = generator.permuted(rows.ravel()).reshape(rows.shape)
