@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
 from mirabel.coordinator import node
+from mirabel.coordinator.api import inventory_routes
 from mirabel.coordinator.fleet.explanation import explain_decided_round
 from mirabel.coordinator.monitoring import last_reports
 from mirabel.learning.aggregation.closing import RoundCloser
@@ -53,6 +55,26 @@ async def test_boxes_lists_trouble_first_and_filters_by_tag(replica):
         ("box-c", None, {"depot": "north"}),
         ("box-a", 1, {"depot": "north"}),
     ]
+
+
+async def test_boxes_are_streamed_and_stop_when_the_client_leaves(replica, monkeypatch):
+    def summarize_slowly(*arguments):
+        summarized.append(arguments)
+        time.sleep(0.01)
+        return summarize_boxes(*arguments)
+
+    summarized, summarize_boxes = [], inventory_routes.summarize_boxes
+    box_ids = [f"box-{index:02}" for index in range(40)]
+    for box_id in box_ids:
+        await send_report(replica, box_id)
+    monkeypatch.setattr(inventory_routes, "_SUMMARIES_PER_ITERATION", 1)
+    monkeypatch.setattr(inventory_routes, "summarize_boxes", summarize_slowly)
+    assert await list_box_ids(replica) == box_ids
+    headers = {"Authorization": f"Bearer {replica.issue_credential('operator', 'operator')}"}
+    summarized.clear()
+    (await replica.session.get(f"{replica.urls[0]}/v1/boxes", headers=headers)).close()
+    await asyncio.sleep(1)
+    assert len(summarized) < 20
 
 
 async def test_boxes_names_the_alarm_and_the_last_switch(replica):

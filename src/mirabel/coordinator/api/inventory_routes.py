@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from datetime import UTC, datetime
 
+import msgspec
 import numpy as np
 from aiohttp import hdrs, web
 
@@ -30,6 +31,7 @@ from mirabel.coordinator.monitoring.box_states import BOX_STATES, count_box_came
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, list_reports
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.transport.transfers import abort_on_error
 from mirabel.security.credentials import (
     VIEWER_NAME,
     Identity,
@@ -41,7 +43,6 @@ from mirabel.wire.boxes import CameraState
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import (
     BoxExplanation,
-    BoxPage,
     BoxState,
     BoxSummary,
     Enrollment,
@@ -84,7 +85,7 @@ class InventoryRoutes:
         await self._node.authenticate(request, "operator", "viewer")
         return web.Response(status=204)
 
-    async def _get_boxes(self, request: web.Request) -> web.Response:
+    async def _get_boxes(self, request: web.Request) -> web.StreamResponse:
         await self._node.admit_request(request, "operator")
         query, monitor, registry = request.query, self._monitor, self._node.registry
         tags = _parse_tags(request).items()
@@ -111,11 +112,25 @@ class InventoryRoutes:
                 if text in box_id.lower()
                 and all(registry.get_tags(box_id).get(key) == value for key, value in tags)
             ]
-        page, boxes = sorted(matches)[:limit], []
-        for start in range(0, len(page), _SUMMARIES_PER_ITERATION):
-            boxes += self._summarize_boxes(page[start : start + _SUMMARIES_PER_ITERATION])
-            await asyncio.sleep(0)
-        return create_json_reply(BoxPage(len(matches), boxes))
+        return await self._send_page(request, len(matches), sorted(matches)[:limit])
+
+    async def _send_page(
+        self, request: web.Request, count: int, matches: list[tuple[int, str]]
+    ) -> web.StreamResponse:
+        """Stream a `BoxPage`. A client that has asked several replicas leaves all but the first."""
+        response, separator = web.StreamResponse(), b""
+        response.content_type = "application/json"
+        with abort_on_error(request):
+            await response.prepare(request)
+            await response.write(b'{"count":%d,"boxes":[' % count)
+            for start in range(0, len(matches), _SUMMARIES_PER_ITERATION):
+                await asyncio.sleep(0)
+                part = matches[start : start + _SUMMARIES_PER_ITERATION]
+                if boxes := self._summarize_boxes(part):
+                    await response.write(separator + msgspec.json.encode(boxes)[1:-1])
+                    separator = b","
+            await response.write(b"]}")
+        return response
 
     def _summarize_boxes(self, matches: list[tuple[int, str]]) -> list[BoxSummary]:
         """Each match is an index in `BOX_STATES` and a box's id."""

@@ -164,9 +164,11 @@ def summarize_boxes(
         lambda alarms: tuple(name for index, name in enumerate(task_names) if index in alarms)
     )
 
-    def summarize_box(index: int, box_tags: dict[str, str], values: Sequence[float]) -> BoxSummary:
+    def summarize_box(
+        index: int, box_id: str, box_tags: dict[str, str], values: Sequence[float]
+    ) -> BoxSummary:
         state_index, age_s, contact_s, has_rates, offered_per_s, refusal_rate = values
-        box_id, state = telemetry.box_ids[index], BOX_STATES[int(state_index)]
+        state = BOX_STATES[int(state_index)]
         if (report := telemetry.get_report(index)) is None:
             return BoxSummary(id=box_id, state=state, tags=box_tags)
         labelled, has_rates = sum(report.model_labelled), has_rates and state != "revoked"
@@ -193,7 +195,8 @@ def summarize_boxes(
             software_version=report.software_version,
         )
 
-    return list(map(summarize_box, indices.tolist(), tags, np.column_stack(columns).tolist()))
+    box_ids, rows = telemetry.box_ids[indices].tolist(), np.column_stack(columns).tolist()
+    return list(map(summarize_box, indices.tolist(), box_ids, tags, rows))
 
 
 def _sum_task_rates(rates: Vector) -> tuple[Vector, Vector]:
