@@ -5,7 +5,7 @@ import pytest
 
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.aggregation.gate import ValidationGate
-from mirabel.learning.aggregation.weighting import compute_score
+from mirabel.learning.aggregation.weighting import compute_score, weight_updates
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
     UpdateSummary,
@@ -86,11 +86,14 @@ def test_only_for_a_drift_does_a_box_count_by_the_labels_that_it_trained_on(fiel
     assert scores / scores.max() == pytest.approx(expected)
 
 
-def test_a_box_is_weighted_by_its_requests_and_not_by_its_labels():
-    fields = {"label_fractions": (0.02, 1.0, 0.05), "step_count": 1000}
+@pytest.mark.parametrize(("drift_scores", "ratio"), [((), 5), ((20, 0, 0), 15)])
+def test_a_box_is_weighted_by_its_requests_and_not_by_its_labels(drift_scores, ratio):
+    """Task weights count only among boxes with a drift."""
+    fields = {"label_fractions": (0.02, 1, 0.05), "step_count": 1000, "drift_scores": drift_scores}
     surging = create_summary((100, 0, 0), **fields)  # 5,000 requests with the task weight 0.6
     quiet = create_summary((0, 1000, 0), **fields)  # 1,000 requests with the task weight 0.2
-    assert plan_weights(surging, surging, quiet)[0] == pytest.approx(np.array([15, 15, 1]) / 31)
+    weights = weight_updates(DPP, [surging, surging, quiet], np.inf).weights
+    assert weights == pytest.approx(np.array([ratio, ratio, 1]) / (2 * ratio + 1))
 
 
 @pytest.mark.parametrize("policy", [DPP, PLAIN], ids=["dpp", "fedavg"])

@@ -55,15 +55,18 @@ def _compute_own_score(policy: Policy, record: TrainingRecord) -> float:
     counts = np.array(record.weight_counts, float)
     if policy.aggregation.weighting == "examples":
         return float(counts.sum())
+    has_drift = record.variant != STABLE or record.is_novel
+    # Task weights follow demand, so among boxes with no drift they would count a surge twice.
+    is_weighted = has_drift or not policy.variants.enabled
+    scores = counts * record.task_weights if is_weighted else counts / len(counts)
     # Labels over their fraction are the requests that the box answered.
-    scores = counts * record.task_weights
     if len(record.label_fractions) == len(counts):
         scores /= np.maximum(record.label_fractions, _LABEL_FRACTION_MIN)
     if not policy.variants.enabled:
         # One model for all: favour the boxes that see a drift over those that cannot improve.
         error_rates = np.minimum(record.wrong_counts / np.maximum(record.example_counts, 1), 1)
         scores *= error_rates**2 + _LABEL_SCORE_MIN
-    elif record.variant != STABLE or record.is_novel:
+    elif has_drift:
         # A box with few steps has a short update, which would dilute those of the faster boxes
         # that share its drift. In the stable model, this would favour quiet boxes over busy ones.
         scores *= min(record.step_count * policy.training.batch_size / max(counts.sum(), 1), 1)
