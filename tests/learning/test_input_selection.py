@@ -224,6 +224,17 @@ def test_frames_from_before_the_gate_s_reference_raise_an_alarm_when_it_arrives(
     assert selector.has_drift
 
 
+def test_labels_of_a_drift_may_arrive_while_a_booted_box_downloads_a_newer_version():
+    box, selector = Box(), VariantSelector(2)
+    selector.inputs.accept_reference(box.offer.input_reference)
+    selector.observe_frames(0, np.arange(16) / 8, draw_frames(box.generator, NIGHT, 16))
+    selector.review_choice(2.0)
+    selector.observe_labels(create_examples(box, NIGHT, 8), 2.0)
+    selector.start_model(box.offer, 0, 3.0)
+    selector.review_choice(3.0)
+    assert selector.get_focus().drifted_cameras
+
+
 @pytest.mark.parametrize(("error_rate", "is_alarmed"), [(0.1, False), (0.6, True)])
 def test_labels_decide_whether_a_first_view_unlike_the_gate_s_is_a_drift(error_rate, is_alarmed):
     box = Box(tasks=(0,) * 8)
