@@ -130,15 +130,15 @@ def test_unanswered_requests_never_exhaust_the_descriptors():
     assert [reply[0] for reply in exchange.replies] == [STATUS_NO_REPLY] * 300
 
 
-def test_late_server_gets_few_new_connections_and_then_the_newest_request(exchange, monkeypatch):
-    monkeypatch.setattr("mirabel.harness.load.client.LATE_CONNECTIONS_PER_S", 2)
+def test_silent_server_gets_few_new_connections_and_a_late_one_none(exchange, monkeypatch):
+    monkeypatch.setattr("mirabel.harness.load.client.SILENT_CONNECTIONS_PER_S", 2)
     clock = Mock(monotonic_ns=lambda: now_ns, time_ns=time.time_ns)
     monkeypatch.setattr("mirabel.harness.load.client.time", clock)
-    client, endpoint, statuses = HttpClient(deadline_ns=1000), exchange.endpoint, {}
+    client, endpoint, statuses = HttpClient(), exchange.endpoint, {}
 
     def send_requests(indices):
         for index in indices:
-            client.send_request(endpoint, b"%d" % index, record_reply, index, now_ns)
+            client.send_request(endpoint, b"%d" % index, record_reply, index, now_ns, 1000)
 
     def record_reply(index, status, *_):
         statuses[index] = status
@@ -157,7 +157,12 @@ def test_late_server_gets_few_new_connections_and_then_the_newest_request(exchan
         now_ns += 1001
         client.poll_replies()
     assert statuses == {0: 200, 7: STATUS_NO_CONNECTION, 8: STATUS_NO_CONNECTION}
-    assert client.pending_count == 7
+    now_ns += 900_000_000
+    send_requests([10])
+    assert (len(endpoint.descriptors), client.pending_count) == (7, 8)
+    now_ns += 100_000_000
+    send_requests([11])
+    assert len(endpoint.descriptors) == 8
 
 
 @pytest.mark.parametrize(

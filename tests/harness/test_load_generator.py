@@ -136,7 +136,7 @@ def test_unconfirmed_labels_are_posted_again(tmp_path, monkeypatch, replies, exp
         messages.append(message)
 
     client = Mock(send_request=send_request)
-    monkeypatch.setattr("mirabel.harness.load.shard.HttpClient", lambda _: client)
+    monkeypatch.setattr("mirabel.harness.load.shard.HttpClient", lambda: client)
     monkeypatch.setattr("mirabel.harness.load.shard.lock_mapped_memory", Mock())
     workload = create_workload(create_scenario(box_count=1), POOLS, tmp_path, RunClock())
     create_history(tmp_path, describe_run(workload, "dpp", 1))

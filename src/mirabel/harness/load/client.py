@@ -17,7 +17,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, SO_TIMESTAMPNS, TIMESPEC
 from mirabel.harness.history.requests import STATUS_NO_CONNECTION, STATUS_NO_REPLY
@@ -34,7 +34,8 @@ _HEAD_CACHE_SIZE = 4096
 _RESERVED_DESCRIPTOR_COUNT = 32  # for the files that the process opens later
 # A new connection costs a host about five requests. If each request to a late server opened one,
 # that would keep the servers late: journal/load-generator.md.
-LATE_CONNECTIONS_PER_S = 1000
+_LATE_MEMORY_NS = 1_000_000_000
+SILENT_CONNECTIONS_PER_S = 1000  # to servers whose replies are overdue
 _HEAD_PATTERN = re.compile(rb"HTTP/1\.1 (\d{3}).*?\r\ncontent-length: *(\d+)", re.I | re.DOTALL)
 
 
@@ -44,6 +45,8 @@ class Endpoint:
     address: tuple[Any, ...]
     idle_connections: list["_Connection"] = field(default_factory=list)
     descriptors: set[int] = field(default_factory=set)  # of all its connections
+    pool_size: int = 1  # so many connections may always be open
+    late_until_ns: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -56,20 +59,22 @@ class _Connection:
     received: bytes = b""
 
 
-class HttpClient:
-    def __init__(self, deadline_ns: float = math.inf) -> None:
-        """A server is late while a request has had no reply for `deadline_ns`.
+class _WaitingRequest(NamedTuple):
+    message: bytes
+    handler: Handler
+    context: Any
+    since_ns: int
+    deadline_ns: float
 
-        Beyond `LATE_CONNECTIONS_PER_S`, a request to a late server waits for an idle connection.
-        The newest goes first, and one that has waited for `deadline_ns` fails unsent.
-        """
-        self._deadline_ns = deadline_ns
-        self._waiting: dict[Endpoint, deque[tuple[bytes, Handler, Any, int]]] = {}
-        self._budget_used_until_ns = 0  # each connection to a late server advances it
+
+class HttpClient:
+    def __init__(self) -> None:
+        self._waiting: dict[Endpoint, deque[_WaitingRequest]] = {}
+        self._budget_used_until_ns = 0  # each connection to a silent server advances it
         self._epoll = select.epoll()
         self._connections: dict[int, _Connection] = {}
-        # By descriptor, oldest first: the handler, its context and the time of the send.
-        self._requests: dict[int, tuple[Handler, Any, int]] = {}
+        # By descriptor, oldest first: the handler, its context, the send's time and the deadline.
+        self._requests: dict[int, tuple[Handler, Any, int, float]] = {}
         self._heads: dict[bytes, tuple[int, int, bool]] = {}
         self._wall_offset_ns = 0
         self._endpoints: set[Endpoint] = set()
@@ -82,20 +87,32 @@ class HttpClient:
         return len(self._requests) + sum(map(len, self._waiting.values()))
 
     def open_connections(self, endpoint: Endpoint, count: int) -> None:
+        endpoint.pool_size = count
         for _ in range(count):
             endpoint.idle_connections.append(self._connect(endpoint))
 
     def send_request(
-        self, endpoint: Endpoint, message: bytes, handler: Handler, context: Any, now_ns: int
+        self,
+        endpoint: Endpoint,
+        message: bytes,
+        handler: Handler,
+        context: Any,
+        now_ns: int,
+        deadline_ns: float = math.inf,
     ) -> None:
+        """With the duration `deadline_ns`, a request to a late server may wait for a connection.
+
+        The newest that waits is sent first, and one that reaches its deadline fails unsent.
+        """
         if idle := endpoint.idle_connections:
             connection = idle.pop()
-        elif endpoint not in self._waiting and self._may_connect(endpoint, now_ns):
+        elif deadline_ns == math.inf or self._may_connect(endpoint, now_ns):
             connection = self._connect(endpoint)
         else:
-            self._waiting.setdefault(endpoint, deque()).append((message, handler, context, now_ns))
+            request = _WaitingRequest(message, handler, context, now_ns, deadline_ns)
+            self._waiting.setdefault(endpoint, deque()).append(request)
             return
-        self._requests[connection.descriptor] = (handler, context, now_ns)
+        self._requests[connection.descriptor] = (handler, context, now_ns, deadline_ns)
         self._write(connection, message)
 
     def poll_replies(self) -> None:
@@ -120,26 +137,29 @@ class HttpClient:
             self._abandon_request(descriptor)
 
     def _may_connect(self, endpoint: Endpoint, now_ns: int) -> bool:
+        if len(endpoint.descriptors) < endpoint.pool_size:
+            return True
+        if now_ns < endpoint.late_until_ns:
+            return False
         requests = filter(None, map(self._requests.get, endpoint.descriptors))
-        if self._deadline_ns == math.inf or all(
-            now_ns - sent_ns <= self._deadline_ns for _, _, sent_ns in requests
-        ):
+        if all(now_ns - sent_ns <= deadline_ns for _, _, sent_ns, deadline_ns in requests):
             return True
         until_ns = max(self._budget_used_until_ns, now_ns - 1_000_000_000)
-        if (until_ns := until_ns + 1_000_000_000 // LATE_CONNECTIONS_PER_S) <= now_ns:
+        if (until_ns := until_ns + 1_000_000_000 // SILENT_CONNECTIONS_PER_S) <= now_ns:
             self._budget_used_until_ns = until_ns
         return until_ns <= now_ns
 
     def _send_waiting_requests(self) -> None:
         now_ns = time.monotonic_ns()
         for endpoint, requests in list(self._waiting.items()):
-            while requests and now_ns - requests[0][3] > self._deadline_ns:
-                _, handler, context, _ = requests.popleft()
-                handler(context, STATUS_NO_CONNECTION, b"", now_ns)
+            while requests and now_ns - requests[0].since_ns > requests[0].deadline_ns:
+                request = requests.popleft()
+                request.handler(request.context, STATUS_NO_CONNECTION, b"", now_ns)
             while requests and (endpoint.idle_connections or self._may_connect(endpoint, now_ns)):
                 if not endpoint.idle_connections:
-                    self.open_connections(endpoint, 1)
-                self.send_request(endpoint, *requests.pop()[:3], now_ns)
+                    endpoint.idle_connections.append(self._connect(endpoint))
+                message, handler, context, _, deadline_ns = requests.pop()
+                self.send_request(endpoint, message, handler, context, now_ns, deadline_ns)
             if not requests:
                 del self._waiting[endpoint]
 
@@ -205,7 +225,7 @@ class HttpClient:
             connection.received = data
             return
         connection.received = b""
-        handler, context, sent_ns = self._requests.pop(connection.descriptor)
+        handler, context, sent_ns, deadline_ns = self._requests.pop(connection.descriptor)
         connection.endpoint.idle_connections.append(connection)
         if not keeps_alive or len(body) > length or connection.unsent:
             self._close(connection)
@@ -215,6 +235,8 @@ class HttpClient:
             stamp_ns = seconds * 1_000_000_000 + nanoseconds - self._wall_offset_ns
             if sent_ns < stamp_ns < arrival_ns:  # false after a step of the wall clock
                 arrival_ns = stamp_ns
+        if arrival_ns - sent_ns > deadline_ns:
+            connection.endpoint.late_until_ns = arrival_ns + _LATE_MEMORY_NS
         handler(context, status, body, arrival_ns)
 
     def _parse_head(self, head: bytes) -> tuple[int, int, bool]:

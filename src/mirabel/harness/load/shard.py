@@ -97,7 +97,7 @@ class Shard:
         self._compute_samples: list[ComputeSample] = []
         self._scrape_order = itertools.cycle(endpoints)
         self._scrape_count = 0
-        self._client = HttpClient(scenario.deadline_ms * 1e6)
+        self._client = HttpClient()
         for box_index, endpoint in endpoints.items():
             self._client.open_connections(endpoint, estimate_connection_count(workload, box_index))
         lock_mapped_memory()
@@ -142,7 +142,7 @@ class Shard:
     def _send_due_requests(self) -> None:
         send_request, encode_request = self._client.send_request, self._encoder.encode_request
         add_reply, endpoints, origin_ns = self._recorder.add_reply, self._endpoints, self._origin_ns
-        arrivals = self._schedule.get_arrivals()
+        arrivals, deadline_ns = self._schedule.get_arrivals(), self._scenario.deadline_ms * 1e6
         for _ in range(_SEND_COUNT_MAX):
             if not arrivals and not self._schedule.get_arrivals():
                 return
@@ -153,7 +153,7 @@ class Shard:
             request_id = next(self._request_ids)
             message = encode_request(route, row, request_id)
             request = (entries, request_id, now_ns)
-            send_request(endpoints[box_index], message, add_reply, request, now_ns)
+            send_request(endpoints[box_index], message, add_reply, request, now_ns, deadline_ns)
 
     def _queue_label(self, answered_ns: int, box_index: int, entry: messages.LabelEntry) -> None:
         batch = self._last_label_batches.get(box_index)
