@@ -25,12 +25,14 @@ _TICK_NS_MAX = 5_000_000
 _PROBE_TIMEOUT_S = 1.0  # for each address of a name that has several
 
 
-def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:
+def count_shards(
+    workload: Workload, box_indices: Sequence[int], shard_rate_per_s: float = _SHARD_RATE_PER_S
+) -> int:
     """Return enough shards for the peak rate and for the limit on open files."""
     peak_rate = sum(workload.traffic.get_peak_rate(index) for index in box_indices)
     connection_count = sum(estimate_connection_count(workload, index) for index in box_indices)
     descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    count_for_rate = min(math.ceil(peak_rate / _SHARD_RATE_PER_S), len(os.sched_getaffinity(0)))
+    count_for_rate = min(math.ceil(peak_rate / shard_rate_per_s), len(os.sched_getaffinity(0)))
     # Requests to a paused box hold their connections until they time out.
     connection_count += math.ceil(peak_rate * compute_timeout_s(workload.scenario))
     count_for_descriptors = math.ceil(connection_count / descriptor_limit)

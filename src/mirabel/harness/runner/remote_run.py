@@ -29,6 +29,9 @@ from mirabel.harness.scenario import NetworkSettings, Scenario
 from mirabel.harness.workers import Workers
 
 PART_FILE_NAME = "part.json"
+# Half that of a local run: among dozens of machines, some lose most of their CPU time to the host,
+# and one generator that falls behind ends the whole run. See journal/whole-fleet.md.
+_SHARD_RATE_PER_S = 3_000
 
 
 class Part(Message, frozen=True, kw_only=True):
@@ -69,7 +72,7 @@ def play_part(scenario: Scenario, directory: Path, options: PartOptions, console
     config_file = options.operator_config_file
     client = None if config_file is None else OperatorClient(config_file)
     workload = playback.create_workload(scenario, load_pools(scenario), directory, RunClock())
-    shard_count = count_shards(workload, list(options.box_urls))
+    shard_count = count_shards(workload, list(options.box_urls), _SHARD_RATE_PER_S)
     part_file = get_history_directory(directory) / PART_FILE_NAME
     part_file.unlink(missing_ok=True)
     create_history(directory, playback.describe_run(workload, options.policy, max(shard_count, 1)))
