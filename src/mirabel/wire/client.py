@@ -5,6 +5,7 @@ import contextlib
 import email.utils
 import itertools
 import logging
+import math
 import random
 import socket
 import ssl
@@ -481,7 +482,7 @@ class CoordinatorClient:
         while await self._wait_for_probe_time(attempt, stall_timeout_s, expected_s):
             if await self._leave_congested_replica(attempt):
                 return
-            if not (health := await self._check_health(attempt.url)):
+            if not (health := await self._probe_during_attempt(attempt)):
                 return
             progress, counts = attempt.connection.read_progress(), None
             if progress.transferred_bytes and not health.has_upload_backlog:
@@ -495,6 +496,15 @@ class CoordinatorClient:
             # Each probe may cost an overloaded replica a handshake, so the intervals double.
             stall_timeout_s = dead_timeout_s if counts else 2 * stall_timeout_s
 
+    async def _probe_during_attempt(self, attempt: _Attempt) -> Health | None:
+        """Return `None` as soon as the probe fails or `attempt` ends."""
+        probe = asyncio.create_task(self._check_health(attempt.url))
+        try:
+            await asyncio.wait([probe, attempt.task or probe], return_when=asyncio.FIRST_COMPLETED)
+            return probe.result() if probe.done() else None
+        finally:
+            probe.cancel()
+
     async def _leave_congested_replica(self, attempt: _Attempt) -> bool:
         """Move to the next replica if it answers within one round trip of a slow `attempt`.
 
@@ -502,7 +512,9 @@ class CoordinatorClient:
         """
         progress = attempt.connection.read_progress()
         # A queue that has just filled delays every acknowledgement, so the estimate is still short.
-        is_unacknowledged = 0 < progress.silence_s < self._base_timeout_s
+        # A pooled connection's silence includes its idle time.
+        age_s = math.inf if attempt.offset else time.monotonic() - attempt.start_time_s
+        is_unacknowledged = 0 < min(progress.silence_s, age_s) < self._base_timeout_s
         round_trip_s = max(progress.round_trip_s, 2 * CONGESTED_ROUND_TRIP_S * is_unacknowledged)
         url = self.urls[(self.urls.index(attempt.url) + 1) % len(self.urls)]
         if round_trip_s > CONGESTED_ROUND_TRIP_S and url != attempt.url == self.current_url:
