@@ -110,6 +110,7 @@ class Committer:
                 "update_count": len(last.updates),
                 "variant_count": len(last.variants),
                 "commit_delay_s": round(last.commit_delay_s, 3),
+                "replication_s": round(elapsed_s, 3),
             },
         )
         return True

@@ -113,13 +113,15 @@ class Rounds:
 
     async def close_round(self, expected: Head, fetch_timeout_s: float, is_early: bool) -> None:
         """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
-        head, revision = await self.committer.store.read_existing_head()
+        (head, revision), holders, receipts = await asyncio.gather(  # each takes a round trip
+            self.committer.store.read_existing_head(),
+            self.sync.list_holders(expected.round),
+            self.old_receipts.read_digests(expected.round),
+        )
         if head != expected or head.frozen:
             return None
         base = await self._read_base(head)
-        holders = await self.sync.list_holders(head.round)
         await self.revocations.confirm_exclusions(holders)
-        receipts = await self.old_receipts.read_digests(head.round)
         for _ in range(SUM_ATTEMPT_COUNT_MAX):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(fetch_timeout_s):

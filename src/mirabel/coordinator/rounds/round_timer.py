@@ -123,6 +123,7 @@ class RoundTimer:
         node = self._node
         timeout_s = max(get_wait_limit_s(self._period_s) - waited_s, get_grace_s(self._period_s))
         node.is_closing = True
+        logger.info("close_started", extra={"round": head.round, "waited_s": round(waited_s, 3)})
         try:
             await node.replica.rounds.close_round(head, timeout_s, node.is_round_early)
         except UnavailableError as error:
