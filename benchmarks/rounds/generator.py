@@ -15,11 +15,11 @@ from random import Random
 
 import blake3
 import numpy as np
-import uvloop
 
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
+from mirabel.coordinator.transport.listener import create_event_loop
 from mirabel.learning.exchange.updates import decode_update
 from mirabel.learning.model.model import load_model
 from mirabel.scheduling.demand import DemandReport
@@ -232,4 +232,5 @@ async def serve_orders(connection, indices, target):
 
 def run_generator(connection, indices, target):
     raise_open_file_limit()
-    uvloop.run(serve_orders(connection, indices, target))
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        runner.run(serve_orders(connection, indices, target))

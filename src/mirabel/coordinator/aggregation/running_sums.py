@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.learning.model.backbone import FloatArray
 
 # A residual below this fraction of the coefficient is less than float32's rounding error.
@@ -46,7 +47,6 @@ class RunningSums:
         self.round = 0
         self._lock = threading.Lock()
         self._groups: dict[Hashable, _Group] = {}
-        self._term: FloatArray = np.empty(0, np.float32)  # a new one for each update page-faults
 
     def add_update(
         self,
@@ -58,24 +58,26 @@ class RunningSums:
         norms: tuple[float, float],  # of the parameters, and of the running statistics
     ) -> None:
         """An update of a later round empties the sums first. One of an earlier round is ignored."""
+        # Each operation ends in a wait for the GIL, so the lock covers only one.
+        term = np.frombuffer(allocate_buffer(delta.nbytes), np.float32)
+        with np.errstate(over="ignore", invalid="ignore"):
+            np.multiply(delta, np.float32(score), out=term)
         with self._lock, np.errstate(over="ignore", invalid="ignore"):
             if round_number > self.round:
                 self.round, self._groups = round_number, {}
             if round_number < self.round:
                 return
-            if self._term.shape != delta.shape:
-                self._term = np.empty_like(delta)
             if (group := self._groups.get(group_key)) is None:
                 group = self._groups[group_key] = _Group(np.zeros_like(delta))
             if key not in group.members:
-                group.total += np.multiply(delta, np.float32(score), out=self._term)
+                group.total += term
                 group.members[key] = (score, *norms)
 
     def release_sums(self, round_number: int) -> None:
         """Free the round's memory. Another attempt to close it reads the updates from disk."""
         with self._lock:
             if round_number == self.round:
-                self._groups, self._term = {}, np.empty(0, np.float32)
+                self._groups = {}
 
     def reduce_terms(
         self, round_number: int, coefficients: Mapping[UpdateKey, float]

@@ -1,6 +1,7 @@
 """The endpoints that only other replicas may call."""
 
 import asyncio
+import io
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -32,6 +33,7 @@ from mirabel.coordinator.transport.transfers import send_frame
 from mirabel.security.credentials import verify_authorization
 
 VERIFICATION_THREAD_COUNT = 2
+UPLOAD_HEADER_BYTES_MAX = 32 << 10  # an entry has a record of at most 4 kB, and a sketch
 
 
 class PeerRoutes:
@@ -126,9 +128,9 @@ def _read_upload(
     spool: UploadSpool, path: Path, size: int
 ) -> tuple[UploadEntry, Bytes, CompleteFile]:
     """Return the verified upload of a spooled frame."""
-    with path.open("rb", buffering=0) as file:
-        entry: UploadEntry = decode_frame_header(file, StoreUpload).entry
-        offset = file.tell()
+    file = io.BytesIO(read_spooled(path, 0, UPLOAD_HEADER_BYTES_MAX))
+    entry: UploadEntry = decode_frame_header(file, StoreUpload).entry
+    offset = file.tell()
     if size - offset != entry.size:
         raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entry")
     payload = read_spooled(path, offset, entry.size)

@@ -129,5 +129,15 @@ class UploadSpool:
 def read_spooled(path: Path, offset: int, size: int) -> memoryview:
     """Return up to `size` bytes. It blocks."""
     buffer = allocate_buffer(size)
-    with path.open("rb", buffering=0) as file:
-        return buffer[: os.preadv(file.fileno(), [buffer], offset)]
+    with open_descriptor(path) as descriptor:
+        return buffer[: os.preadv(descriptor, [buffer], offset)]
+
+
+@contextlib.contextmanager
+def open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    """Each system call ends in a wait for the GIL, and a file object makes twice as many."""
+    descriptor = os.open(path, flags, 0o666)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)

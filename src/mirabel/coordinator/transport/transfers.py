@@ -24,6 +24,7 @@ from mirabel.common.files import Bytes
 from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.storage.disk import check_free_space
+from mirabel.coordinator.storage.spool import open_descriptor
 from mirabel.coordinator.transport.connections import CONNECTION, WRITE_TIMEOUT_S
 from mirabel.coordinator.transport.interim_replies import AWAITS_BODY
 from mirabel.coordinator.transport.turns import TurnQueue
@@ -141,7 +142,7 @@ class Transfers:
         self, url: str, headers: Mapping[str, str], prefix: bytes, path: Path
     ) -> tuple[int, bytes]:
         loop = asyncio.get_running_loop()
-        content = await loop.run_in_executor(self._peer_executor, path.read_bytes)
+        content = await loop.run_in_executor(self._peer_executor, _read_file, path)
         return await self.post_content(url, headers, prefix, content)
 
     async def post_content(
@@ -268,14 +269,16 @@ async def _read_chunk(request: web.Request, remaining_bytes: int) -> bytes:
 
 
 def _write_chunks(path: Path, offset: int, chunks: list[bytes]) -> None:
-    """Each system call ends in a wait for the GIL, and a file object makes twice as many."""
     check_free_space(path.parent)
-    descriptor = os.open(path, os.O_WRONLY | (0 if offset else os.O_CREAT | os.O_TRUNC), 0o666)
-    try:
+    flags = os.O_WRONLY | (0 if offset else os.O_CREAT | os.O_TRUNC)
+    with open_descriptor(path, flags) as descriptor:
         if os.pwritev(descriptor, chunks, offset) < sum(map(len, chunks)):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
-    finally:
-        os.close(descriptor)
+
+
+def _read_file(path: Path) -> bytes:
+    with open_descriptor(path) as descriptor:
+        return os.read(descriptor, os.fstat(descriptor).st_size)
 
 
 def limit_receive_buffer(request: web.Request) -> None:
