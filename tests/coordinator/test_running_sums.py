@@ -1,5 +1,6 @@
 """The shortcut through running sums must equal the plain weighted sum, whatever the round holds."""
 
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
+from mirabel.coordinator.aggregation.running_sums import RunningSums
 from mirabel.coordinator.protocol.aggregator import RoundBase, SumTerm
 from mirabel.coordinator.protocol.messages import UploadEntry
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails
@@ -148,3 +150,20 @@ def test_each_shard_of_a_large_variant_has_a_sum_of_its_own(tmp_path):
     random = np.random.default_rng(5)
     payloads = {f"box-{index}": create_update(random, variant=index % 2) for index in range(90)}
     assert count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == 0
+
+
+def test_reduction_during_concurrent_additions_has_each_update_once():
+    def add_update(index):
+        delta = np.zeros(300_000, np.float32)
+        delta[index] = 1
+        sums.add_update(1, index % 7, (str(index), ""), delta, 1.0, (1.0, 0.0))
+
+    sums, coefficients = RunningSums(), {(str(index), ""): 2.0 for index in range(400)}
+    with ThreadPoolExecutor(6) as executor:
+        futures = [executor.submit(add_update, index // 2) for index in range(800)]
+        for future in [*futures[50::50], futures[-1]]:
+            future.result()
+            total, remaining = sums.reduce_terms(1, coefficients)
+            total[[int(box_id) for box_id, _ in remaining]] += list(remaining.values())
+            assert (total[:400] == 2).all()
+    assert sums.reduce_terms(1, coefficients).coefficients == {}

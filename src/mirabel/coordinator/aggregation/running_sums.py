@@ -25,6 +25,7 @@ RESIDUAL_RATIO_MIN = 1e-8
 # Subtracting an update loses precision in proportion to its size. Above this multiple of the
 # result's size, a group's sum is not used.
 CANCELLATION_RATIO_MAX = 100.0
+SPARE_SUM_COUNT_MAX = 8  # of all groups; each further addition merges two
 
 UpdateKey = tuple[str, str]  # the box and the digest
 
@@ -36,17 +37,24 @@ class Reduction(NamedTuple):
 
 @dataclass
 class _Group:
-    total: FloatArray
+    # They add up to the group's sum. A thread removes those that it is adding to.
+    partial_sums: list[FloatArray] = field(default_factory=list)
     members: dict[UpdateKey, tuple[float, ...]] = field(default_factory=dict)  # score and norms
 
 
 class RunningSums:
-    """The sums of one round. Every method is thread-safe."""
+    """The sums of one round. Every method is thread-safe.
+
+    Threads add to separate partial sums. Under one lock, each addition would also wait for the GIL.
+    """
 
     def __init__(self) -> None:
         self.round = 0
         self._lock = threading.Lock()
         self._groups: dict[Hashable, _Group] = {}
+        self._adding_count = 0
+        self._is_idle = threading.Condition(self._lock)
+        self._reduction_lock = threading.Lock()  # its holder lets no further addition start
 
     def add_update(
         self,
@@ -58,20 +66,32 @@ class RunningSums:
         norms: tuple[float, float],  # of the parameters, and of the running statistics
     ) -> None:
         """An update of a later round empties the sums first. One of an earlier round is ignored."""
-        # Each operation ends in a wait for the GIL, so the lock covers only one.
         term = np.frombuffer(allocate_buffer(delta.nbytes), np.float32)
         with np.errstate(over="ignore", invalid="ignore"):
             np.multiply(delta, np.float32(score), out=term)
-        with self._lock, np.errstate(over="ignore", invalid="ignore"):
+        with self._reduction_lock, self._lock:
             if round_number > self.round:
                 self.round, self._groups = round_number, {}
             if round_number < self.round:
                 return
-            if (group := self._groups.get(group_key)) is None:
-                group = self._groups[group_key] = _Group(np.zeros_like(delta))
-            if key not in group.members:
-                group.total += term
-                group.members[key] = (score, *norms)
+            group = self._groups.setdefault(group_key, _Group())
+            if key in group.members:
+                return
+            group.members[key] = (score, *norms)
+            spare_count = sum(len(item.partial_sums[1:]) for item in self._groups.values())
+            taken_count = 1 if spare_count < SPARE_SUM_COUNT_MAX else 2
+            addends = [*group.partial_sums[:taken_count], term]
+            del group.partial_sums[:taken_count]
+            self._adding_count += 1
+        try:
+            with np.errstate(over="ignore", invalid="ignore"):
+                for addend in addends[1:]:
+                    addends[0] += addend
+        finally:
+            with self._lock:
+                group.partial_sums.append(addends[0])
+                self._adding_count -= 1
+                self._is_idle.notify()
 
     def release_sums(self, round_number: int) -> None:
         """Free the round's memory. Another attempt to close it reads the updates from disk."""
@@ -84,10 +104,13 @@ class RunningSums:
     ) -> Reduction | None:
         """Return a shorter way to compute the weighted sum, or `None` if none is accurate."""
         remaining, partial_sums = dict(coefficients), []
-        with self._lock:
+        with self._reduction_lock, self._lock, np.errstate(over="ignore", invalid="ignore"):
+            self._is_idle.wait_for(lambda: not self._adding_count)
             for group in self._groups.values() if round_number == self.round else ():
+                while len(group.partial_sums) > 1:
+                    group.partial_sums[0] += group.partial_sums.pop()
                 if (fit := _fit_group(group, coefficients)) is not None:
-                    partial_sums.append(group.total * np.float32(fit[0]))
+                    partial_sums.append(group.partial_sums[0] * np.float32(fit[0]))
                     remaining = {
                         key: value for key, value in remaining.items() if key not in group.members
                     }
@@ -112,7 +135,7 @@ def _fit_group(
     if (
         has_residual.sum() >= sum(key in coefficients for key in group.members)
         or (factor * scores @ norms > CANCELLATION_RATIO_MAX * np.abs(values) @ norms).any()
-        or not np.isfinite(group.total).all()
+        or not np.isfinite(group.partial_sums[0]).all()
     ):
         return None
     items = zip(group.members, residuals.tolist(), has_residual, strict=True)

@@ -19,7 +19,7 @@ from mirabel.coordinator.storage.disk import CorruptDataError, is_data_loss
 logger = logging.getLogger(__name__)
 
 # Decoding a compressed update takes so long that one thread would limit the rate of uploads.
-PRESUM_THREAD_COUNT = 4
+PRESUM_THREAD_COUNT = 6
 
 
 class PayloadFile(Protocol):
