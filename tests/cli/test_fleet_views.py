@@ -2,7 +2,7 @@ import re
 
 import pytest
 
-from mirabel.cli.fleet_views import print_manifests
+from mirabel.cli.fleet_views import StatusSummary, print_manifests, print_status
 from mirabel.wire.manifest import Manifest
 
 
@@ -30,3 +30,8 @@ def test_version_columns_align_also_after_a_restore(capsys, numbers):
     for row in rows:
         for (start, end), (header_start, header_end) in zip(row, header, strict=False):
             assert start == header_start or end == header_end
+
+
+def test_status_names_no_version_for_boxes_that_reported_no_model(capsys):
+    print_status(StatusSummary(replicas=[], box_counts_by_version={0: 3, 1: 1}))
+    assert "Boxes: 1 on version 1, 3 last reported no model\n" in capsys.readouterr().out

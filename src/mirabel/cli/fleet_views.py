@@ -137,7 +137,11 @@ def print_status(summary: StatusSummary) -> None:
         _console.print(f"Task weights: {_format_weights(summary.task_weights)}")
     if summary.box_counts_by_version:
         counts = sorted(summary.box_counts_by_version.items(), reverse=True)
-        _console.print("Boxes: " + ", ".join(f"{n} on version {version}" for version, n in counts))
+        groups = (
+            f"{count} on version {version}" if version else f"{count} last reported no model"
+            for version, count in counts
+        )
+        _console.print("Boxes: " + ", ".join(groups))
     variants = summary.fleet.model.variants if summary.fleet else ()
     names = {0: "the stable model"} | {
         item.variant: "the canary" for item in variants if item.canary
