@@ -135,6 +135,7 @@ The other entries follow, by subject.
 - The serving figures of [0.2.0](serving-figures-0.2.0.md) and [0.5.0](serving-figures-0.5.0.md)
 - [The known faults of 0.1.0](known-faults.md)
 - [The known faults of 0.2.0](known-faults-0.2.0.md)
+- [The fixes of 0.4.0, and their costs](fixes-0.4.0.md)
 - [The coordinators' figures of 0.1.0](coordinator-figures-0.1.0.md)
 - [Twelve suspected faults, tried on real processes](suspected-faults.md)
 - [A check of clients' records on the final source of 0.4.0](final-record-check.md)
