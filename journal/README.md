@@ -128,6 +128,7 @@ The other entries follow, by subject.
 - [The recorded cases of late requests, repeated](late-cases-repeated.md)
 - [Fitting 1,000 boxes on 32 cores](full-size-runs.md)
 - [The whole fleet: 6,000 real boxes](whole-fleet.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Faults on separate machines, and what the chaos runs found](machine-faults.md)
 - [An independent check of the promises](independent-promise-check.md)
 - [First use, and inputs that nothing was tuned to](first-use-review.md)

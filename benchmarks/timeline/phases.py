@@ -1,5 +1,6 @@
 """When each box finished each phase, and why the last ones were last."""
 
+import math
 from collections import Counter
 from itertools import pairwise
 
@@ -57,7 +58,9 @@ def trace_repair(run, decision):
     for box_id in run.drifted_ids:
         alarm_time = run.find_time(box_id, "drift_alarm", run.onset_time)
         trace = trace_round(run, box_id, decision, end_time, find_repair(run, box_id))
-        traces[box_id] = ({"alarm": alarm_time} if alarm_time else {}) | trace
+        # A box that has moved to the variant by its inputs needs no alarm of its own.
+        is_needed = alarm_time and alarm_time < trace.get("install", math.inf)
+        traces[box_id] = ({"alarm": alarm_time} if is_needed else {}) | trace
     return traces
 
 

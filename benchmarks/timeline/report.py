@@ -201,7 +201,13 @@ def print_versions(run):
         times_s = [x["time"] - run.onset_time for x in swaps if x["time"] > run.onset_time]
         decisions = [x for _, x in sorted(run.decisions.items()) if x["version"] == version]
         update_count = decisions[0]["update_count"] if decisions else ""
-        variant_count = sum(swap["variant"] != STABLE for swap in swaps)
+        variant_count = sum(
+            any(
+                x["variant"] != STABLE
+                for x in run.list_entries(key, "model_swapped", version=version)
+            )
+            for key in run.drifted_ids
+        )
         error = f"{counts['wrong'] / counts.total():.1%}"
         rows.append([version, update_count, variant_count, *format_quantiles(times_s), error])
     header = ["Version", "Updates", "Boxes on a variant", "Half, s", "90%", "Last", "Wrong"]
@@ -230,7 +236,7 @@ def main():
     parser.add_argument("--round-trip-ms", type=float, default=0.0)
     parser.add_argument("--replica-bytes-per-s", type=float, default=1e9, help="of all replicas")
     parser.add_argument("--model-bytes", type=float, default=2e6)
-    parser.add_argument("--close-s", type=float, default=0.3, help="the sum and gate, at best")
+    parser.add_argument("--close-s", type=float, default=0.2, help="the sum and gate, at best")
     arguments = parser.parse_args()
     run = Run(arguments.files)
     core_count = sum(machine.core_count for machine in run.machines)
