@@ -69,3 +69,41 @@ simulator had 38% and 31%.
 With links too slow for a short round (40 kbit/s up, 160 down), both short rounds were skipped and the
 third committed. Bad answers were 32.9% against 36.3% without early commits, on the first 600 s of
 synthetic `storm` with 14 boxes; one of four seeds was worse, by 1.6.
+
+## Shorter rounds, and less waiting around them
+[The first table of 6,000 boxes](where-the-time-goes.md) showed a drifted box waiting for most of the repair, and then serving a model
+that was a third wrong for 96 s. The figures are the share of the drifted task's requests that were wrong or refused, from the onset.
+Simulator, 16 boxes of which 12 surge and drift, seeds 1 to 3:
+
+| First round | Later rounds, t s after the onset | Margins | First 60 s | 120 s | 240 s | Versions served after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 s | 2t | Usual | 41.0 | 32.5 | 25.3 | 20, 44, 117 |
+| 12 s | 2t | None | 40.1 | 31.7 | 25.3 | 20, 44, 117 |
+| 12 s | t | Usual | 40.2 | 31.2 | 24.6 | 20, 34, 56, 104, 202 |
+| 12 s | 0.6t | None | 39.2 | 30.1 | 23.8 | 20, 34, 46, 72, 109, 168 |
+| 8.4 s | 0.6t | None | 37.7 | 29.5 | 23.2 | 16, 27, 35, 52, 79, 121, 184 |
+| 6 s | 6 + t | None | 38.3 | 30.3 | 24.3 | 14, 28, 50, 100, 194 |
+| 6 s | 6 + 0.6t | None | 37.8 | 29.4 | 23.3 | 14, 24, 41, 63, 104, 165 |
+| 3.6 s | 3.6 + 0.6t | None | **43.0** | 33.1 | 26.1 | 13, 22, 32, 48, 74, 116, 185 |
+
+We chose 8 + 0.6t. A first round of 6 s is no better, and is near the cliff of the last row. A real commit and install take up to 7 s, so no later round may be as short as the first.
+On seeds 4 to 6, before and after:
+
+| | First 60 s | 240 s |
+| --- | --- | --- |
+| Surge and drift | 45.5, 42.1 | 28.9, 26.4 |
+| The same on links of 250 kbit/s up and 1 Mbit/s down | 46.3, 44.9 | 29.6, 27.6 |
+| A drift with no surge | 59.1, 58.8 | 46.9, 44.7; one seed was 0.1 worse |
+
+**The cost** is six commits in those 240 s in place of three. Each takes 95 kB of a drifted box's downlink, as much of its uplink if it is invited, and an install on every box.
+
+Four changes only show on real processes or in a large fleet. They were not measured apart.
+
+- **Pacing counts one cohort.** It had counted the whole roster, which early in a round still lists boxes that will not upload.
+- **The round after an early one is short from its start.** It was pushed as 118 s and then again, so every agent woke twice and quiet boxes began to train.
+- **The close does not wait for a tenth of the weight that has not begun to upload.**
+- **A quiet camera is analysed again only for a new drift.** Every version moves a variant's signature a little, and each cost a quiet agent about 9 ms.
+
+**Only a box that trains a whole model on labels drops its margins.** One without labels announces nothing, so the close does not wait for it: without
+margins, its update missed the round in a test. For scales the change was not measured. In that test's first rounds of 3 s, some boxes align while others
+train on labels, and only one or two updates of three count. We first blamed the later stop, but it happens with the usual margins too.

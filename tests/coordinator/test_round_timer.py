@@ -262,6 +262,17 @@ def test_early_round_waits_only_for_enough_updates_even_after_a_failure(times_s,
     assert measure_close_delay_s(b=uploads, is_early=True) == approximate(expected_s)
 
 
+@pytest.mark.parametrize(
+    ("missing_count", "start_s", "expected_s"), [(20, math.inf, 0), (20, -1, 1.5), (60, 1, 1.5)]
+)
+def test_early_round_does_not_wait_for_a_few_boxes_that_have_not_begun(
+    missing_count, start_s, expected_s
+):
+    arrived = ScheduledUploads([-0.1] * 280, variant=1)
+    missing = ScheduledUploads([max(start_s, 1.5)] * missing_count, variant=1, start_s=start_s)
+    assert measure_close_delay_s(a=arrived, b=missing, is_early=True) == approximate(expected_s)
+
+
 def test_round_with_two_slow_uploads_closes_within_15_s_of_its_end():
     assert measure_close_delay_s(b=ScheduledUploads([20, 20])) <= RESUME_TIMEOUT_S
 

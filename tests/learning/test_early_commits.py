@@ -55,12 +55,17 @@ def test_a_short_period_still_leaves_time_for_an_upload():
     assert rule.limit_round_end(10, 0) == 1.5
 
 
-@pytest.mark.parametrize(("trains_scales", "expected_end_s"), [(True, 6), (False, 12)])
-def test_the_first_round_of_a_whole_model_is_twice_as_long(trains_scales, expected_end_s):
-    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=120)
+@pytest.mark.parametrize(
+    ("trains_scales", "expected_ends_s"),
+    [(True, [6, 18, 54, 162, 282, 402]), (False, [8, 21, 41, 74, 126, 210, 330])],
+)
+def test_a_whole_model_has_a_longer_first_round_and_more_short_ones(trains_scales, expected_ends_s):
+    rule, end_s = EarlyCommitRule(EarlyCommitSettings(), period_s=120), 0
     rule.follow_model(trains_scales)
     rule.observe_alarm("box-0", True, 0)
-    assert rule.limit_round_end(120, 0) == expected_end_s
+    for expected_end_s in expected_ends_s:
+        end_s = rule.limit_round_end(end_s + 120, end_s)
+        assert round(end_s) == expected_end_s
 
 
 def test_constant_new_alarms_only_double_the_rate_of_rounds():

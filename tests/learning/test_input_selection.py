@@ -13,7 +13,15 @@ from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
 from mirabel.learning.variants.late_labels import LabelRows
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.signatures import describe_frames, encode_signature
-from tests.support.selection import DAY, FOG, NIGHT, Box, create_offer, draw_frames
+from tests.support.selection import (
+    DAY,
+    FOG,
+    NIGHT,
+    Box,
+    create_offer,
+    create_signature,
+    draw_frames,
+)
 
 FRONT, REAR = NAMED_CAMERAS[:2]
 
@@ -214,6 +222,16 @@ def test_steady_camera_is_analysed_once_something_else_suggests_a_drift(cause):
         box.tasks = (0,) * 16
     box.run(3, [0.9])
     assert box.selector.inputs.cameras[0].view is not None
+
+
+@pytest.mark.parametrize(("brightness", "is_due"), [(NIGHT, False), (FOG, True)])
+def test_steady_camera_is_analysed_again_only_if_a_variant_has_another_drift(brightness, is_due):
+    box = create_unlabelled_box()
+    box.start_version(0, variants=(create_offer(1, brightness=NIGHT),))
+    box.run(30, [])
+    offer = replace(create_offer(1), signature=create_signature(brightness, seed=1))
+    box.start_version(0, variants=(offer,))
+    assert box.selector.inputs.cameras[0].is_due == is_due
 
 
 def test_frames_from_before_the_gate_s_reference_raise_an_alarm_when_it_arrives():

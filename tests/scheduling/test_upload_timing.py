@@ -33,3 +33,21 @@ def test_training_time_remains_on_any_link(round_period_s):
     planner = UploadPlanner(round_period_s)
     planner.record_upload(1000, 1000.0, completed=False)
     assert planner.plan_upload(round_period_s, 2_000_000).stop_lead_s <= 0.75 * round_period_s
+
+
+@pytest.mark.parametrize(
+    ("round_duration_s", "pacing_lead_s", "transfer_s", "expected"),
+    [
+        pytest.param(8, 2.4, 0.2, (1.4, 0.2), id="only the trainer's timeout"),
+        pytest.param(8, 5.4, 0.2, (1.5, 0.3), id="a shorter pacing window"),
+        pytest.param(30, 5.4, 0.2, (3.3, 2.1), id="the whole pacing window"),
+        pytest.param(30, 2.4, 4.0, (6.0, 4.8), id="a slow link"),
+    ],
+)
+def test_early_round_keeps_no_margin_for_a_failover(
+    round_duration_s, pacing_lead_s, transfer_s, expected
+):
+    planner = UploadPlanner(120)
+    planner.record_upload(100_000, transfer_s, completed=True)
+    schedule = planner.plan_upload(pacing_lead_s, 100_000, False, round_duration_s, is_awaited=True)
+    assert schedule == pytest.approx(expected)

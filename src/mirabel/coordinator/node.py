@@ -99,6 +99,7 @@ class Node:
         self._flood_closer_id: str | None = None
         self._flooded_at = -math.inf
         self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
+        self.replica.view.on_new_head = self._continue_early_rounds
         self._accepting_ids: set[str] = set()  # the replicas that took uploads at `_observed_at`
         self._observed_at = self._failed_at = self._returned_at = -math.inf
         self.command_leases = CommandLeases(self.secret)
@@ -402,6 +403,12 @@ class Node:
             if is_leader and self.guidance.has_early_commits:
                 self._shorten_round()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _continue_early_rounds(self) -> None:
+        """Otherwise every box would first be told of a whole round, and would start to train."""
+        round_number = self.replica.view.get_head().round
+        if self.guidance.has_early_commits and 0 < self._early_round == round_number - 1:
+            self._shorten_round()
 
     def _shorten_round(self) -> None:
         """Heartbeats spread the earlier deadline, since every replica keeps the earliest."""

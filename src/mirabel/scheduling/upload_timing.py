@@ -20,6 +20,10 @@ MEASUREMENT_COUNT = 3
 TRANSFER_BYTES_MIN = 1 << 16
 # A box that awaits the first commit after its alarm uses the margins of a period this much shorter.
 URGENT_PERIOD_FRACTION = 0.25
+# If an early round will wait for it, a box sends what it has by this long before the end.
+EARLY_LEAD_MIN_S = 0.2
+# If such a round is shorter than this fraction of the period, so is its window for paced uploads.
+FULLY_PACED_PERIOD_FRACTION = 1 / 6
 
 
 class UploadSchedule(NamedTuple):
@@ -82,18 +86,27 @@ class UploadPlanner:
         byte_count: int,
         is_urgent: bool = False,
         round_duration_s: float = math.inf,
+        is_awaited: bool = False,
     ) -> UploadSchedule:
-        """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends."""
+        """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends.
+
+        `is_awaited` means that the round is early and the update is announced. The close then
+        waits for a late one, so margins would only take half of the training time.
+        """
         period_s = self._round_period_s
         duration_s = min(round_duration_s, period_s)
         lead_s = max(pacing_lead_s, get_failover_s(period_s))
-        if is_urgent:
-            lead_s -= get_failover_s(period_s) - get_failover_s(URGENT_PERIOD_FRACTION * period_s)
         # A large model's last step and its encoding take seconds. A longer lead than the limit
         # would cost more training than falling back to the previous checkpoint.
         measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
         encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, duration_s / 8))
         transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
+        if is_awaited:
+            lead_s -= get_failover_s(period_s)
+            lead_s *= min(duration_s / (FULLY_PACED_PERIOD_FRACTION * period_s), 1.0)
+            lead_s = max(lead_s + measured_s - encoding_s, EARLY_LEAD_MIN_S - transfer_s)
+        elif is_urgent:
+            lead_s -= get_failover_s(period_s) - get_failover_s(URGENT_PERIOD_FRACTION * period_s)
         lead_s += min(TRANSFER_SAFETY_FACTOR * max(self._recovery_durations_s), duration_s / 8)
         # At least a third of the round remains for the download and for training.
         start_lead_s = min(lead_s + transfer_s, 2 / 3 * duration_s)

@@ -230,6 +230,17 @@ def test_a_box_with_an_alarm_has_shorter_margins_in_a_shortened_round(
     assert not machine.is_urgent
 
 
+@pytest.mark.parametrize("heard_s", [40.0, 100.0])
+def test_a_box_with_labels_trains_for_most_of_the_notice_of_an_early_end(
+    machine, heard_s, monkeypatch
+):
+    monkeypatch.setattr(VariantSelector, "has_drift", True)
+    monkeypatch.setattr(TaskAlarms, "list_tasks", lambda _: (0,))
+    machine.observe_labels((1,), log_end_position=1, now_s=heard_s)
+    assert machine.accept_directive(create_directive(8.0), heard_s) == []
+    assert machine.get_job().stop_time_s > heard_s + 4
+
+
 @pytest.mark.parametrize(("heard_s", "expected_s"), [(110, 142), (139, 161), (175, 197)])
 def test_upload_continues_while_directives_show_its_round_still_open(machine, heard_s, expected_s):
     start_upload(machine)

@@ -12,6 +12,7 @@ from mirabel.common.errors import OperationError
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
 from mirabel.coordinator.protocol import records
+from mirabel.coordinator.protocol.head import HeadView
 from mirabel.learning.exchange.deltas import apply_delta
 from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.scheduling.demand import DemandReport
@@ -231,3 +232,23 @@ async def test_an_early_commit_shortens_the_open_round(tmp_path, monkeypatch):
         monkeypatch.setattr(EarlyCommitRule, "limit_round_end", lambda _, end_s, now_s: now_s)
         await replica.start()
         assert (await replica.decide_round(1, waits_for_deadline=True)).reason == "no_updates"
+
+
+async def test_round_after_an_early_one_is_short_before_any_box_can_hear_of_it(
+    tmp_path, monkeypatch
+):
+    observe_head, first_remaining_s = HeadView.observe_head, {}
+
+    def record_remaining_time(view, head, remaining_s=None):
+        observe_head(view, head, remaining_s)
+        first_remaining_s.setdefault(head.round, view.get_remaining_s())
+
+    async with run_embedded_replica(tmp_path) as replica:
+        await replica.stop()
+        fleet = replace(replica.config.fleet, policy_overrides={"early_commits": {"enabled": True}})
+        replica.config = replace(replica.config, fleet=fleet)
+        monkeypatch.setattr(EarlyCommitRule, "limit_round_end", lambda _, end_s, now_s: now_s + 1)
+        monkeypatch.setattr(HeadView, "observe_head", record_remaining_time)
+        await replica.start()
+        await replica.decide_round(1, waits_for_deadline=True)
+    assert first_remaining_s[2] <= 1

@@ -10,7 +10,9 @@ from mirabel.coordinator.fleet.guidance import GuidanceService
 from mirabel.coordinator.monitoring.box_states import summarize_boxes
 from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, list_reports
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
+from mirabel.coordinator.rounds.roster import RosterEntry
 from mirabel.learning.policy.policies import get_policy
+from mirabel.scheduling.demand import TaskGuidance
 from tests.support.coordinators import run_embedded_replica
 from tests.support.histories import create_manifest
 from tests.support.metrics import parse_metrics
@@ -160,6 +162,16 @@ async def test_small_fleet_commits_early_without_its_inactive_boxes(fleet, state
     assert guidance.limit_remaining_s(100) == pytest.approx(100)
     send_report("box-1", 40, alarm_task_indices=(0,))
     assert (guidance.limit_remaining_s(100) < 50) == is_early
+
+
+async def test_early_round_is_paced_for_one_cohort(fleet):
+    guidance = GuidanceService(fleet.monitor.fleet, get_policy("dpp"), fleet.monitor)
+    guidance.guidance = TaskGuidance((1.0,), (1.0,), cohort_thresholds={0: 2.0})
+    for index in range(1000):
+        fleet.send_report(f"box-{index}", 1)
+        guidance.roster.observe_entry(f"box-{index}", RosterEntry(1, 0, 1.0, False), 0.0)
+    counts = [guidance.count_uploaders(False, is_early) for is_early in (False, True)]
+    assert counts == [1000, 300]
 
 
 @pytest.mark.parametrize(("is_peer_ready", "expected"), [(True, "silent"), (False, "unknown")])

@@ -167,7 +167,7 @@ class RoundMachine:
         self._directive: Directive | None = None
         self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
-        self._is_shortened = False  # whether this round's end has moved forward
+        self._shortened_time_s = -math.inf  # when the box heard this round's end move forward
         self._was_heard_in_time = False  # this round, before its end
         self._checkpoint: Checkpoint | None = None
         self._recovery_time_min_s, self._recovery_start_s = -math.inf, math.inf
@@ -180,7 +180,8 @@ class RoundMachine:
     @property
     def is_urgent(self) -> bool:
         """Whether the box has an alarm, and this round was shortened to answer such alarms."""
-        return self._is_shortened and bool(self._models.selector.alarms.list_tasks())
+        is_shortened = self._shortened_time_s > -math.inf
+        return is_shortened and bool(self._models.selector.alarms.list_tasks())
 
     def is_awaiting_directive(self, now_s: float) -> bool:
         """Whether a directive could still resume a suspended upload after the round's end.
@@ -236,8 +237,8 @@ class RoundMachine:
         end_time_s = now_s + directive.remaining_s
         # After a boot or a freeze the box has not seen the start, and no round outlasts the period.
         self._start_time_s = max(self._start_time_s, min(end_time_s - self._round_period_s, now_s))
-        if key == self.key and self._directive is not None:
-            self._is_shortened |= end_time_s < self._end_time_s - GRACE_MAX_S
+        if key == self.key and self._directive and end_time_s < self._end_time_s - GRACE_MAX_S:
+            self._shortened_time_s = now_s
         if key != self.key or end_time_s < self._end_time_s - CHECKPOINT_TIMEOUT_S:
             self._recovery_time_min_s = now_s + min(CHECKPOINT_TIMEOUT_S, directive.remaining_s / 2)
         effects = [] if key == self.key else self._start_round(key)
@@ -413,7 +414,7 @@ class RoundMachine:
                 self._pending_upload = None
             elif not self._is_awaiting_verdict():
                 effects.append(QueryUpload(upload))
-        self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
+        self.key, self._phase, self._shortened_time_s = key, _Phase.TRAINING, -math.inf
         self._checkpoint, self._recovery, self._was_heard_in_time = None, _Recovery.UNTRIED, False
         self._was_accepted, self._models.turn = False, None
         self.invitation.start_round(key.round)
@@ -506,7 +507,12 @@ class RoundMachine:
         return self._end_time_s - self._plan_upload(directive).stop_lead_s
 
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
-        duration_s = max(self._end_time_s - self._start_time_s, 0.0)
+        # Only a box with labels announces. For scales, see journal/early-commits.md.
+        is_awaited = self._has_labels(self._log_end_position) and not directive.model.trains_scales
+        is_awaited &= self._is_early() or self.is_urgent
+        # A drift's training begins with the notice, however long the round had been open.
+        start_time_s = max(self._start_time_s, self._shortened_time_s if is_awaited else -math.inf)
+        duration_s = max(self._end_time_s - start_time_s, 0.0)
         expected_bytes = 0 if directive.model.trains_scales else self._expected_update_bytes
         turn = self._get_turn()
         has_drift = turn[0].focus.variant_task_indices if turn else self._models.selector.has_drift
@@ -516,6 +522,7 @@ class RoundMachine:
             max(self._update_bytes, expected_bytes),
             self.is_urgent,
             duration_s,
+            is_awaited,
         )
 
 

@@ -245,7 +245,7 @@ class GatewayRoutes:
             is_early=node.is_round_early,
             guidance=service.guidance,
             update_bytes=service.update_bytes,
-            uploader_count=service.count_uploaders(has_alarm=False),
+            uploader_count=service.count_uploaders(has_alarm=False, is_early=node.is_round_early),
             alarmed_count=service.count_uploaders(has_alarm=True),
             row_settings=node.monitor.telemetry.settings,
             settings_checksums=service.mismatches.settings_checksums,

@@ -134,12 +134,14 @@ class GuidanceService:
         reported_s = asyncio.get_running_loop().time() - age_s
         self.roster.observe_entry(report.box_id, get_entry(report), reported_s)
 
-    def count_uploaders(self, has_alarm: bool) -> int:
+    def count_uploaders(self, has_alarm: bool, is_early: bool = False) -> int:
         """Return how many boxes share the window in which uploads are paced."""
         alarmed_count = len(self._early_commits.alarmed_box_ids)
         count = alarmed_count if has_alarm else len(self._monitor.telemetry.indices)
         is_sampled = self.guidance is not None and bool(self.guidance.cohort_thresholds)
-        count_max = self._policy.aggregation.cohort_size if has_alarm else len(self.roster)
+        # The roster still lists the boxes that will skip an early round, or have yet to draw.
+        is_one_cohort = has_alarm or is_early
+        count_max = self._policy.aggregation.cohort_size if is_one_cohort else len(self.roster)
         return max(min(count, count_max) if is_sampled else count, 1)
 
 

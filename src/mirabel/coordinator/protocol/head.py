@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -24,6 +24,8 @@ class HeadView:
         self.head: Head | None = None
         self._deadline = 0.0
         self._changed = asyncio.Event()
+        # It may move a new head's deadline before any waiter reads that.
+        self.on_new_head: Callable[[], None] = lambda: None
 
     def get_head(self) -> Head:
         if self.head is None:
@@ -45,6 +47,7 @@ class HeadView:
         if self.head is None or head.sequence > self.head.sequence:
             self.head = head
             self._deadline = deadline
+            self.on_new_head()
             self._changed.set()
             self._changed = asyncio.Event()
         elif head.sequence == self.head.sequence:

@@ -36,6 +36,8 @@ GATEWAY_LAG_MAX_S = 1.0
 # fewer loses more accuracy than a wait of up to `EARLY_WAIT_MAX_S` does.
 EARLY_UPDATE_COUNT_MIN = 32
 EARLY_WAIT_MAX_S = 10.0
+# It does not wait for boxes that have not begun to upload, up to this share of a group's weight.
+EARLY_DROPOUT_FRACTION_MAX = 0.1
 # Boxes claim their own weights, so one counts for at most this multiple of its group's median.
 WEIGHT_RATIO_MAX = 50.0
 
@@ -88,6 +90,16 @@ def has_enough_for_early_round(progress: RoundProgress) -> bool:
     return held_count >= min(count_min, EARLY_UPDATE_COUNT_MIN, len(progress.expected))
 
 
+def _lacks_only_dropouts(progress: RoundProgress, missing_ids: Set[str]) -> bool:
+    """Return whether `missing_ids` have little weight, and no replica may be receiving one."""
+    return (
+        progress.has_every_replica
+        and all(missing_ids.isdisjoint(item.started_box_ids) for item in progress.activities)
+        and compute_missing_fraction(progress.expected, missing_ids, len(progress.held_box_ids))
+        <= EARLY_DROPOUT_FRACTION_MAX
+    )
+
+
 class ClosingRule:
     """The state of one round."""
 
@@ -117,6 +129,8 @@ class ClosingRule:
         limit_s = self._limit_s
         if progress.is_early:
             has_enough = has_enough_for_early_round(progress)
+            if has_enough and not has_queue and _lacks_only_dropouts(progress, missing_ids):
+                return True
             limit_s = self._grace_s if has_enough else min(limit_s, EARLY_WAIT_MAX_S)
         if waited_s >= limit_s:
             return True

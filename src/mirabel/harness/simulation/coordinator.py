@@ -100,9 +100,11 @@ class SimulatedCoordinator:
         version, self._unsent_version = self._unsent_version, None
         box_ids, self._unsent_counted_box_ids = self._unsent_counted_box_ids, frozenset()
         counts = self._candidates.count_candidates(start_s)
-        thresholds = compute_thresholds(counts, self._context.policy.aggregation.cohort_size)
+        cohort_size = self._context.policy.aggregation.cohort_size
+        thresholds = compute_thresholds(counts, cohort_size)
         guidance = replace(self._guidance, cohort_thresholds=thresholds)
-        uploader_count = len(self._roster) if thresholds else None
+        count_max = cohort_size if self._is_round_early() else len(self._roster)
+        uploader_count = count_max if thresholds else None
         return Interval(
             self.open_round, start_s, end_s, is_last, guidance, version, box_ids, uploader_count
         )
@@ -116,7 +118,7 @@ class SimulatedCoordinator:
     def wait_for_updates(self, boxes: list[BoxTraining]) -> dict[str, StoredUpdate]:
         """Return the updates that have arrived when the open round closes."""
         current, period_s = self.open_round, self._context.scenario.round_period_s
-        is_early = current.end_s - current.start_s < EARLY_ROUND_FRACTION * period_s
+        is_early = self._is_round_early()
         expected = self._roster.list_expected(current.round, is_early)
         by_id = {format_box_id(box.box_index): box for box in boxes}
         times = {key: box.upload_times for key, box in by_id.items() if box.upload_times}
@@ -188,6 +190,10 @@ class SimulatedCoordinator:
         )
         self._limit_round_end(closed.end_s)
         return manifest
+
+    def _is_round_early(self) -> bool:
+        duration_s = self.open_round.end_s - self.open_round.start_s
+        return duration_s < EARLY_ROUND_FRACTION * self._context.scenario.round_period_s
 
     def _get_base(self) -> BaseVersion:
         current = self._head.current

@@ -19,17 +19,19 @@ _ONSET_WINDOW_PERIODS = 0.5
 # After every box was silent, those that run have reported again within this time.
 _RETURN_PERIODS = 0.25
 _ROUND_MIN_S = 1.5
-# A whole model takes longer to train and to upload, so its shortest round is longer.
-_WHOLE_MODEL_ROUND_FACTOR = 2
+# A whole model takes longer to train and to upload, so its first round is longer.
+_WHOLE_MODEL_ROUND_FACTOR = 4 / 3
 _WHOLE_MODEL_PERIOD_MIN_S = 60.0
-# A later round lasts this multiple of the time since the onset.
-_ROUND_GROWTH = 2.0
+# A later round of scales lasts this multiple of the time since the onset.
+_SCALES_ROUND_GROWTH = 2.0
+# A whole model keeps improving for minutes. Its rounds exceed the first by this part of that time.
+_WHOLE_MODEL_ROUND_GROWTH = 0.6
 
 
 class EarlyCommitSettings(Settings, frozen=True):
     enabled: bool | None = None  # by default, as `EarlyCommitRule.follow_model` decides
-    # From the onset to the first commit, in periods, and twice that for a whole model. Raise it if
-    # an upload takes seconds.
+    # From the onset to the first commit, in periods, and a third more for a whole model. Raise it
+    # if an upload takes seconds.
     round_fraction: Annotated[float, msgspec.Meta(ge=0.05, le=1)] = 0.05
     # The least time between two onsets, in periods. It bounds the rate of extra rounds.
     onset_interval_periods: Annotated[float, msgspec.Meta(ge=1, le=10_000)] = 2.0
@@ -44,7 +46,7 @@ class EarlyCommitRule:
     def __init__(self, settings: EarlyCommitSettings, period_s: float) -> None:
         self._settings = settings
         self._period_s = period_s
-        self._round_fraction = settings.round_fraction
+        self._trains_scales = True
         self._known_box_ids: set[str] = set()
         self._box_ids: set[str] = set()  # those that are not excluded
         self._expected_box_ids: set[str] = set()  # with no report yet, until `_return_end_s`
@@ -54,9 +56,8 @@ class EarlyCommitRule:
         self._onset_s = -math.inf
 
     def follow_model(self, trains_scales: bool) -> bool:
-        """Fit the shortest round to the kind of model. Return whether it has early commits."""
-        factor = 1 if trains_scales else _WHOLE_MODEL_ROUND_FACTOR
-        self._round_fraction = factor * self._settings.round_fraction
+        """Fit the rounds to the kind of model. Return whether it has early commits."""
+        self._trains_scales = trains_scales
         if self._settings.enabled is not None:
             return self._settings.enabled
         return trains_scales or self._period_s >= _WHOLE_MODEL_PERIOD_MIN_S
@@ -103,8 +104,13 @@ class EarlyCommitRule:
         The result is never later than `end_s`, and a change gives boxes a whole short round of
         notice. Pass each result back in as the next `end_s`.
         """
-        shortest_s = max(self._round_fraction * self._period_s, _ROUND_MIN_S)
-        return min(end_s, now_s + max(shortest_s, _ROUND_GROWTH * (now_s - self._onset_s)))
+        first_s, elapsed_s = self._settings.round_fraction * self._period_s, now_s - self._onset_s
+        if self._trains_scales:
+            duration_s = max(first_s, _ROUND_MIN_S, _SCALES_ROUND_GROWTH * elapsed_s)
+        else:
+            first_s = max(_WHOLE_MODEL_ROUND_FACTOR * first_s, _ROUND_MIN_S)
+            duration_s = first_s + _WHOLE_MODEL_ROUND_GROWTH * elapsed_s
+        return min(end_s, now_s + duration_s)
 
     def _detect_onset(self, now_s: float) -> None:
         times_s, known_count = self._alarm_times_s, len(self._known_box_ids)

@@ -97,12 +97,16 @@ class InputMatcher:
         for camera in self.cameras.values():
             camera.overrides = {key: item for key, item in camera.overrides.items() if key in kept}
         if offers != self._offers:
-            # Levels may miss a drift that a new variant is for.
-            if {x.signature for x in offers} - {x.signature for x in self._offers} - {b""}:
-                for camera in self.cameras.values():
-                    camera.is_due = True
-            self._offers = offers
+            known_signatures = {item.signature for item in self._offers} | {b""}
+            known_positions, self._offers = self.positions, offers
             self._locate_offers()
+            # Levels may miss a drift that a new variant is for. A known variant's signature
+            # changes a little in every version.
+            for key in (x.variant for x in offers if x.signature not in known_signatures):
+                position, known = self.positions.get(key), known_positions.get(key)
+                if position is None or known is None or not is_same_drift(position, known):
+                    for camera in self.cameras.values():
+                        camera.is_due = True
 
     def add_frames(
         self, camera: Camera, times_s: Array, frames: Array, is_suspected: bool = False
