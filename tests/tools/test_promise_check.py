@@ -59,7 +59,7 @@ def test_updates_without_statistics_do_not_hide_those_of_one_box(statistics, is_
     updates = [{"box_id": box_id, "variant": 0, "weight": 1 / 3} for box_id in box_ids]
     manifest = {"version": 2, "base_version": 1, "variants": [], "updates": updates}
     history = SimpleNamespace(
-        get_manifests=lambda: {1: manifest}, downloads=[], list_served_models=list
+        get_manifests=lambda: {1: manifest}, downloads=[], box_disks=[], list_served_models=list
     )
     check_steps(history, exports, result := Result())
     assert [*result.violations] == ["privacy small_stable_step"] * is_violation

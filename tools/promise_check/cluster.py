@@ -12,20 +12,20 @@ import ssl
 import sys
 import time
 from asyncio.subprocess import DEVNULL, PIPE
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import psutil
 
 from tools.promise_check.history import Command, Fault, History
+from tools.promise_check.label_observer import LabelObserver
 
 ROUND_PERIOD_S = 3.0
 RECOVERY_TIMEOUT_S = 45.0
-WORKER_COUNT = int(os.environ.get("MIRABEL_WORKER_COUNT") or 0)  # of each replica
 _CHUNK_BYTES = 256 << 10
-_EXECUTABLE = Path(sys.executable).with_name("mirabel")
-_WORKER_MODULE = "mirabel.gateway"
+EXECUTABLE = Path(sys.executable).with_name("mirabel")
+_WORKER_MODULES = {"mirabel.gateway", "mirabel.coordinator.transport.worker"}  # and that of 0.4.0
 
 
 class RecoveryError(Exception):
@@ -60,7 +60,7 @@ def get_process_role(pid: int) -> str | None:
         process = psutil.Process(pid)
         if process.name() == "etcd":
             return "etcd"
-        if _WORKER_MODULE in process.cmdline():
+        if _WORKER_MODULES & {*process.cmdline()}:
             return "worker"
     return None
 
@@ -97,6 +97,9 @@ class Cluster:
         self.history = history
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.snapshot_directory = directory / "snapshots"
+        self.executable = EXECUTABLE  # of the operator
+        self.worker_count = int(os.environ.get("MIRABEL_WORKER_COUNT") or 0)  # of each replica
+        self.label_observers: dict[str, LabelObserver] = {}
         self._process: asyncio.subprocess.Process | None = None
         self._nodes: dict[str, dict] = {}
 
@@ -105,6 +108,27 @@ class Cluster:
             content = json.loads(self.nodes_file.read_bytes())
             self._nodes = {node["id"]: node for node in content["coordinators"] + content["boxes"]}
         return self._nodes[node_id]
+
+    def get_config_file(self, node_id: str) -> Path:
+        return self.directory / "nodes" / node_id / "config.toml"
+
+    def read_stored_version(self, box_id: str) -> int:
+        names = [path.name for path in self.list_files(box_id, "models/[0-9]*.safetensors")]
+        return max((int(name.split("-")[0]) for name in names), default=0)
+
+    def observe_labels(self) -> None:
+        for box_id in self.list_node_ids("box"):
+            paths = Path(self.get_node(box_id)["data_dir"]), self.directory / f"logs/{box_id}.log"
+            self.label_observers[box_id] = LabelObserver(self.history, box_id, *paths)
+
+    @contextlib.contextmanager
+    def change_disk(self, node_id: str) -> Iterator[None]:
+        """Enter this to replace or damage the files of a dead node."""
+        if observer := self.label_observers.get(node_id):
+            observer.end_disk()
+        yield
+        if observer:
+            observer.begin_disk()
 
     def list_node_ids(self, prefix: str = "") -> list[str]:
         self.get_node("coordinator-0")
@@ -120,8 +144,8 @@ class Cluster:
 
     async def wait_for_workers(self, replica_id: str) -> None:
         await wait_until(
-            lambda: len(self.list_pids(replica_id, "worker")) == WORKER_COUNT,
-            f"cluster.json lists {WORKER_COUNT} workers of {replica_id}",
+            lambda: len(self.list_pids(replica_id, "worker")) == self.worker_count,
+            f"cluster.json lists {self.worker_count} workers of {replica_id}",
         )
 
     def list_files(self, node_id: str, pattern: str) -> list[Path]:
@@ -142,14 +166,14 @@ class Cluster:
             if path.parent.name.startswith("coordinator"):
                 await (
                     await asyncio.create_subprocess_exec(
-                        _EXECUTABLE, "bootstrap", path, stdout=DEVNULL
+                        EXECUTABLE, "bootstrap", path, stdout=DEVNULL
                     )
                 ).wait()
         await self.start()
 
     async def start(self, *options: object) -> None:
         arguments = map(str, ["up", "--data-dir", self.directory, *options])
-        self._process = await asyncio.create_subprocess_exec(_EXECUTABLE, *arguments, stdout=PIPE)
+        self._process = await asyncio.create_subprocess_exec(EXECUTABLE, *arguments, stdout=PIPE)
         while not (line := await self._process.stdout.readline()).startswith(b"Ready"):
             if not line:
                 raise RecoveryError(f"`mirabel up` exited with status {await self._process.wait()}")
@@ -162,10 +186,22 @@ class Cluster:
             if exit_status := await self._process.wait():
                 raise RecoveryError(f"`mirabel up` exited with status {exit_status} on SIGTERM")
 
+    async def close(self) -> None:
+        await self.stop()
+
+    async def bootstrap_replicas(self) -> None:
+        """After `mirabel restore`, a local cluster needs no such step."""
+
     async def run_command(self, *arguments: object, options: tuple = ("--json",)) -> Command:
         words, started_s = list(map(str, arguments)), time.monotonic()
         process = await asyncio.create_subprocess_exec(
-            _EXECUTABLE, *words, "--data-dir", self.directory, *options, stdout=PIPE, stderr=PIPE
+            self.executable,
+            *words,
+            "--data-dir",
+            self.directory,
+            *options,
+            stdout=PIPE,
+            stderr=PIPE,
         )
         output, error = await process.communicate()
         parsed = json.loads(output) if output and "--json" in options else None
@@ -224,8 +260,11 @@ class Cluster:
         fault.disk = disk
         data_directory = Path(self.get_node(fault.node_id)["data_dir"])
         snapshot = self.snapshot_directory / fault.node_id
-        source, target = (data_directory, snapshot)[:: 1 if disk == "kept" else -1]
-        await replace_directory(None if disk == "empty" else source, target)
+        if disk == "kept":
+            await replace_directory(data_directory, snapshot)
+        else:
+            with self.change_disk(fault.node_id):
+                await replace_directory(None if disk == "empty" else snapshot, data_directory)
 
     async def end_fault_when_listening(self, fault: Fault) -> None:
         """Wait for any reply, since a socket can listen before its server runs."""

@@ -22,6 +22,7 @@ class Export:
     probabilities: dict[str, np.ndarray]  # by task, for every image of the traffic
     variants: dict[int, "Export"] = field(default_factory=dict)  # only of a stable model
     statistics: bytes = b""  # the running means of a model that trains scales
+    backbone: str = ""  # `compute_content_digest` of all but the heads
 
     def get_model(self, variant: int | None) -> "Export | None":
         return self if variant == 0 else self.variants.get(variant)
@@ -59,6 +60,9 @@ def read_export(path: Path, images: np.ndarray) -> Export:
         model.get_markers(weights).copy(),
         model.compute_probabilities(weights, images),
         statistics=stored.get("statistics.mean", np.zeros(0)).tobytes(),
+        backbone=model.compute_content_digest(
+            {name: item for name, item in weights.items() if not name.startswith("heads.")}
+        ),
     )
 
 

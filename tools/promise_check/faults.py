@@ -13,7 +13,6 @@ import safetensors.numpy
 from tools.promise_check import model
 from tools.promise_check.cluster import (
     ROUND_PERIOD_S,
-    WORKER_COUNT,
     Cluster,
     RecoveryError,
     has_exited,
@@ -35,12 +34,16 @@ _API_ROLES = ("main", "worker")  # every process of a replica but its etcd membe
 
 
 class FaultSchedule:
-    def __init__(self, cluster: Cluster, client: FleetClient, seed: int) -> None:
+    def __init__(
+        self, cluster: Cluster, client: FleetClient, seed: int, keeps_box_disks: bool
+    ) -> None:
         self._cluster, self._client = cluster, client
         self._random = random.Random(seed)
         self._replica_ids = cluster.list_node_ids("coordinator")
         self._minority_count = len(self._replica_ids) // 2
         self._box_ids = [item for item in cluster.list_node_ids("box") if item != ISOLATION_BOX_ID]
+        self._box_disks = ("kept",) * len(_DISKS) if keeps_box_disks else _DISKS
+        self._box_fault_kinds = ("kill", "kill", "terminate", "pause", "trainer", "agent")
         self._box_lock, self._trainer_lock = asyncio.Lock(), asyncio.Lock()
         self._box_files = itertools.cycle(self._random.sample(BOX_FILES, len(BOX_FILES)))
 
@@ -80,7 +83,7 @@ class FaultSchedule:
             "back up, lose every replica, restore": self._restore_backup,
             "split a variant while the leader is killed": self._split_variant,
         }
-        if WORKER_COUNT:
+        if self._cluster.worker_count:
             steps |= {
                 "kill a worker": self._kill_worker,
                 "pause a worker": self._pause_worker,
@@ -90,17 +93,26 @@ class FaultSchedule:
             }
         return steps
 
+    def list_network_steps(self) -> dict:
+        """The nodes of `mirabel up` share one network."""
+        return {}
+
     async def run_steps(self, names: list[str]) -> None:
         await self._prepare_snapshots()
-        steps = self.list_steps() | self.list_common_steps()
-        await self._cluster.run_command("tag", CANARY_BOX_ID, _CANARY_TAG)
+        await self._inject_faults(names)
+
+    def _begin_step(self, name: str) -> None:
+        self._cluster.history.steps.append((time.monotonic(), name))
+
+    async def _inject_faults(self, names: list[str]) -> None:
+        steps = self.list_steps() | self.list_common_steps() | self.list_network_steps()
         async with asyncio.TaskGroup() as group:
             stopped = asyncio.Event()
             group.create_task(self._inject_box_faults(stopped))
             group.create_task(self._inject_trainer_faults(stopped))
             for name in names:
                 await asyncio.gather(*map(self._cluster.wait_for_workers, self._replica_ids))
-                self._cluster.history.steps.append((time.monotonic(), name))
+                self._begin_step(name)
                 await steps[name]()
                 await self._wait_for_commit()
             stopped.set()
@@ -129,6 +141,7 @@ class FaultSchedule:
         await self._wait_for_commit()
         await self._restart_cluster("terminate")
         await self._wait_for_commit()
+        await self._cluster.run_command("tag", CANARY_BOX_ID, _CANARY_TAG)
 
     async def _wait_for_replicas(self) -> None:
         start_s = time.monotonic()
@@ -220,7 +233,7 @@ class FaultSchedule:
             await self._wait_for_round_end()
             await asyncio.gather(
                 self._restart_nodes(self._choose_disks(), 2),
-                self._restart_nodes({self._random.choice(self._box_ids): "old"}, 0.2),
+                self._restart_nodes({self._random.choice(self._box_ids): self._box_disks[2]}, 0.2),
             )
 
     async def _restart_cluster(
@@ -233,7 +246,9 @@ class FaultSchedule:
             disks = dict.fromkeys(node_ids, "kept")
             if kind == "kill":
                 faults = await asyncio.gather(*map(cluster.stop_node, node_ids))
-                disks |= self._choose_disks() | dict(zip(self._box_ids, _DISKS, strict=True))
+                disks |= self._choose_disks() | dict(
+                    zip(self._box_ids, self._box_disks, strict=True)
+                )
             else:
                 faults = [cluster.begin_fault(item, kind) for item in node_ids]
             await cluster.stop()
@@ -298,7 +313,7 @@ class FaultSchedule:
         path = self._write_model_file(drops_int8=True)
         await self._run_until_success("publish", path, "--canary", _CANARY_TAG, "--force")
         async with self._box_lock:
-            await self._restart_nodes({CANARY_BOX_ID: self._random.choice(_DISKS)}, 0)
+            await self._restart_nodes({CANARY_BOX_ID: self._random.choice(self._box_disks)}, 0)
         await self._wait_for_commit()
         version = self._client.version
         await self._run_until_success("promote", "--force")
@@ -319,6 +334,7 @@ class FaultSchedule:
             await cluster.prepare_disk(fault, "empty")
             await replace_directory(None, cluster.directory / "records" / fault.node_id)
         await cluster.run_command("restore", path, options=("--no-other-records",))
+        await cluster.bootstrap_replicas()
         await asyncio.gather(*map(cluster.start_node, faults))
         await self._wait_for_replicas()
         await cluster.run_command("resume")
@@ -335,8 +351,9 @@ class FaultSchedule:
         box_fault = await cluster.stop_node(draw.choice(self._box_ids))
         await cluster.prepare_disk(box_fault, draw.choice(("kept", "old")))
         for item, files in ((fault, pattern), (box_fault, next(self._box_files))):
-            for paths in (cluster.list_files(item.node_id, word) for word in files.split()):
-                item.damage += await asyncio.to_thread(damage_files, paths, draw)
+            with cluster.change_disk(item.node_id):
+                for paths in (cluster.list_files(item.node_id, word) for word in files.split()):
+                    item.damage += await asyncio.to_thread(damage_files, paths, draw)
         await asyncio.gather(cluster.start_node(fault), cluster.start_node(box_fault))
 
     async def _damage_holder(self, pattern: str) -> None:
@@ -403,17 +420,18 @@ class FaultSchedule:
             await asyncio.sleep(draw.uniform(0.5, 3))
             async with self._box_lock:
                 box = cluster.get_node(draw.choice(self._box_ids))
-                kind = draw.choice(("kill", "kill", "terminate", "pause", "trainer", "agent"))
-                if kind in ("kill", "terminate"):
-                    await self._restart_nodes({box["id"]: draw.choice(_DISKS)}, 0, kind)
-                elif kind == "pause":
-                    await cluster.pause_processes(box["id"], kind, box["pids"], draw.random())
-                elif draw.random() < 0.5:
-                    await cluster.pause_processes(
-                        box["id"], f"pause_{kind}", [box[f"{kind}_pid"]], 2.0
-                    )
-                elif pid := box[f"{kind}_pid"]:
-                    cluster.kill_process(box["id"], f"kill_{kind}", pid)
+                await self._inject_box_fault(box, draw.choice(self._box_fault_kinds))
+
+    async def _inject_box_fault(self, box: dict, kind: str) -> None:
+        cluster, draw = self._cluster, self._random
+        if kind in ("kill", "terminate"):
+            await self._restart_nodes({box["id"]: draw.choice(self._box_disks)}, 0, kind)
+        elif kind == "pause":
+            await cluster.pause_processes(box["id"], kind, box["pids"], draw.random())
+        elif draw.random() < 0.5:
+            await cluster.pause_processes(box["id"], f"pause_{kind}", [box[f"{kind}_pid"]], 2.0)
+        elif pid := box[f"{kind}_pid"]:
+            cluster.kill_process(box["id"], f"kill_{kind}", pid)
 
     async def _inject_trainer_faults(self, stopped: asyncio.Event) -> None:
         cluster = self._cluster

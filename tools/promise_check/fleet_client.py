@@ -36,6 +36,8 @@ class FleetClient:
         self._seed, self._random = seed, random.Random(seed)
         replica_ids = cluster.list_node_ids("coordinator")
         self._urls = {node_id: cluster.get_node(node_id)["url"] for node_id in replica_ids}
+        gateway_urls = [cluster.get_node(item)["url"] for item in cluster.list_node_ids("gateway")]
+        self._box_urls = [*self._urls.values(), *2 * gateway_urls]  # for the routes of boxes
         self._credentials = {"operator": (cluster.directory / "operator/credential").read_text()}
         self._variants_by_version: dict[int, list[dict]] = {1: []}
         self.leader_id = replica_ids[0]
@@ -129,7 +131,8 @@ class FleetClient:
         self._history.downloads.append(Download(box_id, digest, status))
 
     async def _get_route(self, route: str, name: str) -> tuple[int, bytes]:
-        url, headers = self._random.choice(list(self._urls.values())), self._create_headers(name)
+        urls = list(self._urls.values()) if name == "operator" else self._box_urls
+        url, headers = self._random.choice(urls), self._create_headers(name)
         with contextlib.suppress(*_HTTP_ERRORS):
             async with self._session.get(url + route, headers=headers, timeout=_POLL_TIMEOUT) as r:
                 return r.status, await r.read()
@@ -182,7 +185,7 @@ class FleetClient:
         for attempt in itertools.count():
             # A short first timeout drops the reply of an upload that may have been stored.
             timeout_s = draw.uniform(0.005, 0.04) if not attempt and draw.random() < 0.3 else 2.0
-            urls = draw.choices(list(self._urls.values()), k=draw.choice((1, 1, 2)))
+            urls = draw.choices(self._box_urls, k=draw.choice((1, 1, 2)))
             uploads = [Upload(box_id, round_number, digest, time.monotonic()) for _ in urls]
             await asyncio.gather(
                 *(
@@ -198,7 +201,7 @@ class FleetClient:
         self, upload: Upload, base_version: int, payload: bytes
     ) -> bool:
         """Make the first attempt as `upload.transfer` says, and return whether it got a receipt."""
-        url = self._random.choice(list(self._urls.values()))
+        url = self._random.choice(self._box_urls)
         offset = self._random.randrange(1, len(payload))
         if upload.transfer == "corrupt":
             payload = payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :]
@@ -254,7 +257,8 @@ class FleetClient:
 
     async def _poll_status(self, node_id: str, sent_s: float) -> bool:
         status = await self._get_json(f"{self._urls[node_id]}/v1/status")
-        if not (status and status["ready"]):
+        # A replica that cannot check the credential omits `fleet`.
+        if not (status and status["ready"] and status["fleet"]):
             return False
         fleet, pointer, now_s = status["fleet"], status["fleet"]["model"], time.monotonic()
         view = ReplicaView(

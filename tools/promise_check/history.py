@@ -21,6 +21,7 @@ class Inference(Struct, gc=False):
     timeout_s: float | None = None
     pinned_version: int | None = None
     malformed: bool = False
+    is_png: bool = False
     json_style: str = "compact"  # or "spaced", "nested", "float", or "out_of_range" if malformed
     pipeline: int | None = None  # requests with one number shared one connection, in list order
     sent_s: float = 0.0
@@ -49,6 +50,54 @@ class LabelPost(Struct):
     status: int = 200
 
 
+class StoredLabel(Struct, array_like=True, gc=False):
+    position: int  # in the box's log, or 0 for a posted label
+    row: int  # the index of the frame in the dataset, or -1
+    task_index: int
+    label: int
+    version: int
+    variant: int
+
+
+class LabelBatch(Struct):
+    """One body of labels, over all the times that it was posted."""
+
+    box_id: str
+    sent_s: float
+    answers: list[list[StoredLabel]]
+    kind: str = "prompt"  # or "late", "repeated" or "foreign", which another box gets first
+    accepted_count: int = 0
+    foreign_accepted_count: int = 0
+
+
+class UsedLabels(Struct):
+    """Every label up to `position`, except `exceptions`."""
+
+    position: int
+    exceptions: list[int]
+
+
+class StoredUpdate(Struct):
+    round: int
+    digest: str
+    label_count: int  # as its payload tells the coordinators
+    is_zero: bool = False  # a box with no wrong answer, or no step, sends zeros
+    before: UsedLabels | None = None
+    after: UsedLabels | None = None  # if it is counted
+
+
+class BoxDisk(Struct):
+    """What a box's disk held, from one replacement or damage of its files to the next."""
+
+    box_id: str
+    labels: list[StoredLabel] = []
+    inherited_count: int = 0  # of the first `labels`, which were there at its start
+    updates: list[StoredUpdate] = []
+    segment_numbers: list[int] = []  # of the log, at the end
+    dropped_count: int = 0  # as the box has logged
+    is_current: bool = True
+
+
 class Stall(Struct):
     """Within this interval, the host withheld the CPU or the disk for `duration_s`."""
 
@@ -60,7 +109,7 @@ class Stall(Struct):
 
 class Fault(Struct):
     node_id: str
-    kind: str  # "kill", "terminate", "pause", or "pause_" or "kill_" and the role of one process
+    kind: str  # "kill", "terminate", "pause", "cut_off", or "pause_" or "kill_" and a role
     start_s: float
     end_s: float = NEVER_S  # the node runs and listens again
     disk: str = "kept"
@@ -131,6 +180,7 @@ class Traffic(Struct):
     label_posts: list[LabelPost] = []
     stalls: list[Stall] = []
     disk_stalls: list[Stall] = []  # these excuse only labels, since no answer waits for the disk
+    label_batches: list[LabelBatch] = []
 
 
 class History(Struct):
@@ -148,6 +198,8 @@ class History(Struct):
     drift_claims: set[tuple[int, str]] = set()  # the round and the box of each such update
     trained_variants: dict[str, int] = {}  # by the digest of each of the check's updates
     stores: dict[str, Store] = {}
+    box_disks: list[BoxDisk] = []
+    upgraded_s: float = 0.0  # until then, the replicas or some of them ran the earlier release
 
     def get_manifests(self) -> dict[int, Manifest]:
         """Return the first manifest that was seen for each round."""

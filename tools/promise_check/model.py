@@ -12,6 +12,7 @@ TASKS = tuple(CLASS_COUNTS)
 TRAFFIC_ROW_COUNT = 2048
 TORCH_FACTORY = "tools.promise_check.convnet:create_backbone"
 INT8_TENSOR = "int8.ranges"
+BOX_IDS = tuple(f"box-{index:04d}" for index in range(4))
 UPLOADER_IDS = tuple(f"uploader-{index}" for index in range(8))
 _MARKER_ROUND_COUNT = 48  # times the uploaders, this is the width of the first layer
 _FIRST_LAYER_NAMES = {"layers.0.weight", "1.weight"}  # of the perceptron and the PyTorch model

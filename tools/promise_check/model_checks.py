@@ -52,6 +52,7 @@ def generate_merged_parents(
 def check_steps(history: History, exports: dict[int, Export], result: Result) -> None:
     """Each model of a round is its parent plus its listed updates. A small step stays private."""
     audiences: dict[str, set[str]] = {}  # by digest, the boxes that may get a private model
+    zeros = {item.digest for disk in history.box_disks for item in disk.updates if item.is_zero}
     for number, manifest in history.get_manifests().items():
         version, base = exports.get(manifest["version"]), exports.get(manifest["base_version"])
         if not (manifest["updates"] and version and base):
@@ -70,7 +71,11 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
                 continue
             if record.get("canary_tag"):
                 result.add_violation("P4 counted_in_canary", text)
-            contributor_ids = {item["box_id"] for item in updates if item["weight"] > 0}
+            contributor_ids = {
+                item["box_id"]
+                for item in updates
+                if item["weight"] > 0 and item.get("digest") not in zeros
+            }
             is_changed = all(item.statistics != export.statistics for item in parents if item)
             if is_changed and len(contributor_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
                 # The check's own updates leave the statistics alone, so they hide none.
@@ -86,7 +91,9 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
                 continue  # every update was zero, so there is no step to disclose
             limits = [audiences[item.digest] for item in parents if item.digest in audiences]
             limits = limits[:1] if len(limits) == len(parents) else []
-            if len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+            # With only zeros, a variant's other heads are still refitted on the gate's data.
+            is_refit = not contributor_ids and any(p.backbone == export.backbone for p in parents)
+            if len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN and not (variant and is_refit):
                 limits.append(contributor_ids)
             if limits:
                 audiences[export.digest] = set.intersection(*limits)

@@ -2,12 +2,29 @@
 
 from collections.abc import Callable
 
+import numpy as np
 from msgspec.structs import replace
 
 from tools.promise_check import model
 from tools.promise_check.faults import CANARY_BOX_ID, ISOLATION_BOX_ID
-from tools.promise_check.history import NO_REPLY, Download, History, Inference, LabelPost, Manifest
-from tools.promise_check.round_checks import list_timely_acceptances
+from tools.promise_check.history import (
+    NO_REPLY,
+    BoxDisk,
+    Download,
+    History,
+    Inference,
+    LabelBatch,
+    LabelPost,
+    Manifest,
+    StoredUpdate,
+)
+from tools.promise_check.label_checks import (
+    compute_balance,
+    find_used,
+    index_counted_rounds,
+    list_counted_updates,
+)
+from tools.promise_check.round_checks import list_lost_rounds, list_timely_acceptances
 from tools.promise_check.throughput_checks import refuse_most_requests
 
 
@@ -189,6 +206,137 @@ def damage_stored_blob(history: History) -> None:
     blobs[max(blobs)] = False
 
 
+def change_echoed_id(history: History) -> None:
+    find_answer(history, 8).echoed_id = "another"
+
+
+def ignore_pinned_version(history: History) -> None:
+    answer = find_answer(history, 9)
+    answer.pinned_version = answer.version + 1
+
+
+def keep_box_on_old_version(history: History) -> None:
+    for request in history.traffic.inferences:
+        if request.box_id == model.BOX_IDS[-1]:
+            request.version = min(request.version, history.replica_views[-1].version - 1)
+
+
+def skip_version(history: History) -> None:
+    list_trained_manifests(history)[1]["base_version"] += 1
+
+
+def change_model_digest(history: History) -> None:
+    list_trained_manifests(history)[2]["model_digest"] = "0"
+
+
+def remove_final_manifest(history: History) -> None:
+    del history.list_commands("versions")[-1].output[-1]
+
+
+def lower_replica_version(history: History) -> None:
+    history.replica_views[-20].version -= 1
+
+
+def reuse_version(history: History) -> None:
+    history.replica_views[-21].digest = "0"
+
+
+def time_out_recovery(history: History) -> None:
+    history.recovery_failures.append("timed out")
+
+
+def accept_cut_upload(history: History) -> None:
+    next(item for item in history.uploads if item.transfer == "cut").status = 202
+
+
+def count_unsent_update(history: History) -> None:
+    list_trained_manifests(history)[3]["updates"][0]["digest"] = "0"
+
+
+def count_in_unknown_variant(history: History) -> None:
+    list_trained_manifests(history)[4]["updates"][0]["variant"] = 99
+
+
+def omit_task_weight(history: History) -> None:
+    list_trained_manifests(history)[5]["task_weights"].popitem()
+
+
+def accept_revoked_box(history: History) -> None:
+    enrollment, upload = history.list_commands("enroll")[0], history.uploads[-1]
+    history.commands.append(replace(enrollment, arguments=["revoke", "revoked"]))
+    history.uploads.append(replace(upload, box_id="revoked", status=202, received_s=upload.sent_s))
+
+
+def refuse_enrolled_box(history: History) -> None:
+    upload = history.uploads[-1]
+    box_id = model.UPLOADER_IDS[0]
+    history.uploads.append(replace(upload, box_id=box_id, status=401, received_s=upload.sent_s))
+
+
+def crash_command(history: History) -> None:
+    history.commands[0].error = "Traceback"
+
+
+def find_first_disk(history: History) -> BoxDisk:
+    """Return the disk of the box that never loses it."""
+    return next(disk for disk in history.box_disks if disk.box_id == ISOLATION_BOX_ID)
+
+
+def find_accepted_batch(history: History, index: int) -> LabelBatch:
+    batches = history.traffic.label_batches
+    return [item for item in batches if item.accepted_count == len(item.answers)][index]
+
+
+def move_label_to_another_frame(history: History) -> None:
+    labels = find_first_disk(history).labels
+    other = next(item for item in labels[1:] if item.row != labels[0].row)
+    labels[0].row = other.row
+
+
+def store_label_twice(history: History) -> None:
+    labels = find_first_disk(history).labels
+    labels.append(labels[-1])
+
+
+def accept_label_twice(history: History) -> None:
+    find_accepted_batch(history, -1).accepted_count += 1
+
+
+def accept_foreign_label(history: History) -> None:
+    find_accepted_batch(history, -2).foreign_accepted_count = 1
+
+
+def accept_unstored_label(history: History) -> None:
+    answers = find_accepted_batch(history, -3).answers
+    answers[0].append(answers[0][0])
+
+
+def list_label_updates(history: History) -> list[tuple[BoxDisk, StoredUpdate]]:
+    return [
+        (disk, update)
+        for disk in history.box_disks
+        for update in list_counted_updates(disk, index_counted_rounds(history, disk.box_id))
+        if update.label_count and update is not disk.updates[0]
+        if update.round not in list_lost_rounds(history)
+    ]
+
+
+def count_label_twice(history: History) -> None:
+    """An update counts every label that it uses up, and one that an earlier update counted."""
+    disk, update = list_label_updates(history)[0]
+    positions = np.array([label.position for label in disk.labels])
+    is_new = find_used(update.after, positions) & ~find_used(update.before, positions)
+    update.label_count = int(is_new.sum()) + 1
+
+
+def lose_label(history: History) -> None:
+    """One more label is used up than the updates have counted and the box has reported."""
+    disk, update = list_label_updates(history)[-1]
+    balance = compute_balance(disk, index_counted_rounds(history, disk.box_id))
+    disk.dropped_count += min(balance.count_missing(disk), 0)
+    update.label_count -= 1
+
+
 MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 collapse": refuse_most_requests,
     "P1 lost": drop_reply,
@@ -221,4 +369,27 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "operator rollback_ignored": change_rollback_target,
     "P2 stores_differ": change_stored_record,
     "P2 blob_missing": damage_stored_blob,
+    "P1 wrong_id": change_echoed_id,
+    "P1 pinned_version_ignored": ignore_pinned_version,
+    "P3 not_recovered": keep_box_on_old_version,
+    "P2 broken_chain": skip_version,
+    "P2 export_differs": change_model_digest,
+    "P2 round_lost": remove_final_manifest,
+    "P2 version_decreased": lower_replica_version,
+    "P2 version_reused": reuse_version,
+    "P2 not_recovered": time_out_recovery,
+    "P4 damaged_upload_accepted": accept_cut_upload,
+    "P4 never_sent": count_unsent_update,
+    "P4 counted_in_unknown_variant": count_in_unknown_variant,
+    "P4 invalid_weights": omit_task_weight,
+    "operator revoke_ignored": accept_revoked_box,
+    "operator enroll_ignored": refuse_enrolled_box,
+    "operator unexpected_exit": crash_command,
+    "labels wrong_frame": move_label_to_another_frame,
+    "labels stored_twice": store_label_twice,
+    "labels accepted_twice": accept_label_twice,
+    "labels accepted_by_another_box": accept_foreign_label,
+    "labels accepted_but_not_stored": accept_unstored_label,
+    "labels counted_twice": count_label_twice,
+    "labels lost": lose_label,
 }

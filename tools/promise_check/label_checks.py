@@ -1,0 +1,158 @@
+"""No label reaches another frame, and each accepted one counts once or is reported as dropped."""
+
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from tools.promise_check import model
+from tools.promise_check.evidence import Export, Result
+from tools.promise_check.history import (
+    BoxDisk,
+    History,
+    LabelBatch,
+    StoredLabel,
+    StoredUpdate,
+    UsedLabels,
+)
+from tools.promise_check.label_observer import is_in_log
+from tools.promise_check.round_checks import list_lost_rounds
+
+LabelKey = tuple[int, int, int, int, int]  # the frame, task, label, version and variant
+
+
+class Balance(NamedTuple):
+    """What became of the labels that were unused when a disk's first update was trained."""
+
+    stored_count: int
+    counted_count: int
+    waiting_count: int  # unused, and still in the log
+    evicted_count: int  # unused, and at most in the trainer's memory
+
+    def count_missing(self, disk: BoxDisk) -> int:
+        # Without its disk, a box cannot report what only its trainer held.
+        excused_count = disk.dropped_count + (0 if disk.is_current else self.evicted_count)
+        return self.stored_count - self.counted_count - self.waiting_count - excused_count
+
+
+def get_label_key(label: StoredLabel) -> LabelKey:
+    return label.row, label.task_index, label.label, label.version, label.variant
+
+
+def count_posted_labels(batch: LabelBatch) -> list[Counter[LabelKey]]:
+    """Return the rows of each of the batch's answers."""
+    return [Counter(map(get_label_key, rows)) for rows in batch.answers]
+
+
+def check_stored_labels(history: History, exports: dict[int, Export], result: Result) -> None:
+    """A stored label has the frame, the task and the model of an answer that got that label."""
+    posted, confirmed, stored = (defaultdict(Counter) for _ in range(3))
+    for batch in history.traffic.label_batches:
+        text = f"{batch.box_id} at {batch.sent_s:.3f} s"
+        if batch.accepted_count > len(batch.answers):
+            result.add_violation("labels accepted_twice", text)
+        if batch.foreign_accepted_count:
+            result.add_violation("labels accepted_by_another_box", text)
+        for counts in count_posted_labels(batch):
+            posted[batch.box_id].update(counts)
+    for disk in history.box_disks:
+        counts = Counter(map(get_label_key, disk.labels))
+        for key, count in (counts - posted[disk.box_id]).items():
+            rule = "stored_twice" if posted[disk.box_id][key] else "wrong_frame"
+            result.add_violation(f"labels {rule}", f"{disk.box_id} has {count} too many of {key}")
+        stored[disk.box_id].update(map(get_label_key, disk.labels[disk.inherited_count :]))
+    for batch in history.traffic.label_batches:
+        answers = count_posted_labels(batch)
+        found = [counts for counts in answers if counts <= stored[batch.box_id]]
+        if len(found) < min(batch.accepted_count, len(answers)):
+            text = f"{batch.box_id} at {batch.sent_s:.3f} s: {len(found)} of {batch.accepted_count}"
+            result.add_violation("labels accepted_but_not_stored", text)
+        elif batch.accepted_count >= len(answers):
+            for counts in answers:
+                confirmed[batch.box_id].update(counts)
+    for box_id, counts in confirmed.items():
+        if missing := counts - stored[box_id]:
+            result.add_violation("labels accepted_but_not_stored", f"{box_id}: {missing}")
+    batches = history.traffic.label_batches
+    result.figures["labels"] = (
+        f"{sum(item.accepted_count for item in batches):,} accepted, "
+        f"{sum(counts.total() for counts in stored.values()):,} rows compared in the logs; "
+        f"bodies by kind: {dict(Counter(item.kind for item in batches))}"
+    )
+
+
+def find_used(used: UsedLabels, positions: np.ndarray) -> np.ndarray:
+    return (positions <= used.position) & ~np.isin(positions, used.exceptions)
+
+
+def index_counted_rounds(history: History, box_id: str) -> dict[str, int]:
+    """Return the round that counted each of the box's updates, by digest."""
+    return {
+        item["digest"]: number
+        for number, manifest in history.get_manifests().items()
+        for item in manifest["updates"]
+        if item["box_id"] == box_id
+    }
+
+
+def list_counted_updates(disk: BoxDisk, rounds: dict[str, int]) -> list[StoredUpdate]:
+    updates = {item.digest: item for item in disk.updates if item.before and item.digest in rounds}
+    return list(updates.values())
+
+
+def compute_balance(disk: BoxDisk, rounds: dict[str, int]) -> Balance | None:
+    """Return `None` if the disk has no update of this release."""
+    if not (updates := [item for item in disk.updates if item.before]):
+        return None
+    positions = np.array([label.position for label in disk.labels], np.int64)
+    last = updates[-1]
+    is_unused = ~find_used(last.after if last.digest in rounds else last.before, positions)
+    is_logged = np.array([is_in_log(disk, label) for label in disk.labels], bool)
+    return Balance(
+        int((~find_used(updates[0].before, positions)).sum()),
+        sum(item.label_count for item in list_counted_updates(disk, rounds)),
+        int((is_unused & is_logged).sum()),
+        int((is_unused & ~is_logged).sum()),
+    )
+
+
+def check_label_use(history: History, exports: dict[int, Export], result: Result) -> None:
+    totals, lost_rounds = Counter(), list_lost_rounds(history)
+    for index, disk in enumerate(history.box_disks):
+        rounds = index_counted_rounds(history, disk.box_id)
+        text = f"{disk.box_id} with disk {index}"
+        if (balance := compute_balance(disk, rounds)) is None:
+            continue
+        if (missing_count := balance.count_missing(disk)) > 0:
+            description = f"{text}: {missing_count} of {balance}; {disk.dropped_count} dropped"
+            result.add_violation("labels lost", description)
+        totals.update(balance._asdict(), dropped_count=disk.dropped_count)
+        positions = np.array([label.position for label in disk.labels], np.int64)
+        is_counted = np.zeros(len(positions), bool)
+        for update in list_counted_updates(disk, rounds):
+            if rounds[update.digest] in lost_rounds:
+                continue
+            is_new = find_used(update.after, positions) & ~find_used(update.before, positions)
+            new_count = (is_new & ~is_counted).sum()
+            # An inherited update may count labels that were evicted or damaged before.
+            if new_count < update.label_count and not (
+                index >= len(model.BOX_IDS) and update.digest == disk.updates[0].digest
+            ):
+                description = f"{text}: round {update.round} counts {update.label_count}"
+                result.add_violation("labels counted_twice", f"{description}, {new_count} new")
+            is_counted |= is_new
+    result.figures["label use"] = ", ".join(
+        f"{count:,} {name.removesuffix('_count')}" for name, count in totals.items()
+    )
+
+
+def check_box_updates(history: History, exports: dict[int, Export], result: Result) -> None:
+    """Each counted update of a real box was on that box's disk, for that round."""
+    stored = {(d.box_id, u.round, u.digest) for d in history.box_disks for u in d.updates}
+    for box_id in model.BOX_IDS:
+        for digest, number in index_counted_rounds(history, box_id).items():
+            if (box_id, number, digest) not in stored:
+                result.add_violation("P4 never_sent", f"{box_id} in round {number}")
+
+
+CHECKS = (check_stored_labels, check_label_use, check_box_updates)

@@ -1,0 +1,129 @@
+"""Reads each box's label log and stored update as they are written, without the product's code."""
+
+import asyncio
+import contextlib
+import json
+import struct
+import zlib
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+import zstandard
+
+from tools.promise_check import model
+from tools.promise_check.history import BoxDisk, History, StoredLabel, StoredUpdate, UsedLabels
+
+_POLL_INTERVAL_S = 0.15
+_RECORD_HEADER = struct.Struct("<II")  # the length and the CRC-32
+_DECODING_ERRORS = (ValueError, LookupError, TypeError, zlib.error, zstandard.ZstdError)
+_SEGMENT_BYTES_MAX = 1 << 36
+_ROWS = {
+    image.tobytes(): row for row, image in enumerate(model.generate_traffic_dataset()["images"])
+}
+
+
+def decode_used_labels(position: list[int], exceptions: bytes) -> UsedLabels:
+    differences = np.frombuffer(exceptions and zlib.decompress(exceptions), "<i8")
+    segment_number, offset = position
+    return UsedLabels(segment_number * _SEGMENT_BYTES_MAX + offset, differences.cumsum().tolist())
+
+
+def decode_update(content: bytes) -> StoredUpdate:
+    record = msgspec.msgpack.decode(content)
+    (header_bytes,) = struct.unpack_from("<I", record["payload"], 4)
+    (example_counts, *_), is_quantized = msgspec.msgpack.decode(
+        record["payload"][8:][:header_bytes]
+    )
+    values = record["payload"][-(-(8 + header_bytes) // 64) * 64 :]
+    if is_quantized:
+        values = zstandard.decompress(msgspec.msgpack.decode(values)[1])
+    is_zero = not np.frombuffer(values, np.uint8).any()
+    update = StoredUpdate(record["round"], record["digest"], sum(example_counts), is_zero)
+    if record.get("label_log_start"):  # 0.4.0 has none
+        positions = record["label_log_start"], record["label_log_end"]
+        update.before, update.after = map(decode_used_labels, positions, record["label_exceptions"])
+    return update
+
+
+def decode_labels(body: bytes, end_position: int) -> list[StoredLabel]:
+    """A record's last label has the position of its end, and each earlier one has one less."""
+    arrays = safetensors.numpy.load(body)
+    columns = [arrays[name].tolist() for name in ("task_indices", "labels", "versions", "variants")]
+    rows = [_ROWS.get(image.tobytes(), -1) for image in arrays["inputs"]]
+    positions = range(end_position + 1 - len(rows), end_position + 1)
+    return list(map(StoredLabel, positions, rows, *columns))
+
+
+class LabelObserver:
+    def __init__(self, history: History, box_id: str, data_directory: Path, log_file: Path) -> None:
+        self._history, self._box_id = history, box_id
+        self._directory, self._log_file = data_directory, log_file
+        self._log_offset = 0
+        self.begin_disk()
+
+    def begin_disk(self) -> None:
+        """Call this after the box's files were replaced or damaged, and before it starts."""
+        self._offsets: dict[str, int] = {}
+        self._update_identity = None
+        self.disk = BoxDisk(self._box_id)
+        self._history.box_disks.append(self.disk)
+        self.read_files()
+        self.disk.inherited_count = len(self.disk.labels)
+
+    async def watch_files(self) -> None:
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if self.disk.is_current:
+                self.read_files()
+
+    def end_disk(self) -> None:
+        """Call this while the box is dead, before its files are replaced or damaged."""
+        self.read_files()
+        self.disk.is_current = False
+
+    def read_files(self) -> None:
+        self._read_log()
+        path = self._directory / "update"
+        with contextlib.suppress(FileNotFoundError):
+            status = path.stat()
+            if (identity := (status.st_ino, status.st_mtime_ns)) != self._update_identity:
+                self._update_identity = identity
+                # A damaged file is not an update that the box can send.
+                with contextlib.suppress(*_DECODING_ERRORS):
+                    self.disk.updates.append(decode_update(path.read_bytes()))
+        segments = sorted(self._directory.glob("labels/" + 12 * "[0-9]"))
+        self.disk.segment_numbers = [int(path.name) for path in segments]
+        for path in segments:
+            with contextlib.suppress(FileNotFoundError):
+                self._read_segment(path)
+
+    def _read_segment(self, path: Path) -> None:
+        offset = self._offsets.get(path.name, 0)
+        if path.stat().st_size <= offset:
+            return
+        with path.open("rb") as file:
+            file.seek(offset)
+            while len(header := file.read(_RECORD_HEADER.size)) == _RECORD_HEADER.size:
+                length, checksum = _RECORD_HEADER.unpack(header)
+                body = file.read(min(length, 1 << 26))
+                if not length or len(body) < length or zlib.crc32(body) != checksum:
+                    return
+                self._offsets[path.name] = offset = file.tell()
+                self.disk.labels += decode_labels(
+                    body, int(path.name) * _SEGMENT_BYTES_MAX + offset
+                )
+
+    def _read_log(self) -> None:
+        with self._log_file.open("rb") as file:
+            file.seek(self._log_offset)
+            content = file.read().rpartition(b"\n")[0]
+        self._log_offset += len(content)
+        for line in content.splitlines():
+            if b'"labels_dropped"' in line:
+                self.disk.dropped_count += json.loads(line)["label_count"]
+
+
+def is_in_log(disk: BoxDisk, label: StoredLabel) -> bool:
+    return label.position // _SEGMENT_BYTES_MAX in disk.segment_numbers
