@@ -189,9 +189,6 @@ class Cluster:
     async def close(self) -> None:
         await self.stop()
 
-    async def bootstrap_replicas(self) -> None:
-        """After `mirabel restore`, a local cluster needs no such step."""
-
     async def run_command(self, *arguments: object, options: tuple = ("--json",)) -> Command:
         words, started_s = list(map(str, arguments)), time.monotonic()
         process = await asyncio.create_subprocess_exec(

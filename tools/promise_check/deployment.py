@@ -102,7 +102,7 @@ class Deployment(Cluster):
             cores = 6 * sorted(os.sched_getaffinity(0))
             for box_id, count in zip(BOX_IDS, _CORE_COUNTS, strict=True):
                 self._nodes[box_id]["cores"], cores = cores[:count], cores[count:]
-        await self.bootstrap_replicas()
+        await self._bootstrap_replicas()
         self._watcher = asyncio.create_task(self._watch_processes())
         await self.start()
         await asyncio.gather(*map(self._wait_for_model, BOX_IDS))
@@ -135,7 +135,7 @@ class Deployment(Cluster):
         self.tls_context.load_verify_locations(path)
         self._nodes[box_id]["certificate_file"] = str(path)
 
-    async def bootstrap_replicas(self) -> None:
+    async def _bootstrap_replicas(self) -> None:
         for node_id in self.list_node_ids("coordinator"):
             command = [self.executable, "bootstrap", self.get_config_file(node_id)]
             await asyncio.to_thread(subprocess.run, command, check=True, capture_output=True)

@@ -334,7 +334,6 @@ class FaultSchedule:
             await cluster.prepare_disk(fault, "empty")
             await replace_directory(None, cluster.directory / "records" / fault.node_id)
         await cluster.run_command("restore", path, options=("--no-other-records",))
-        await cluster.bootstrap_replicas()
         await asyncio.gather(*map(cluster.start_node, faults))
         await self._wait_for_replicas()
         await cluster.run_command("resume")

@@ -122,19 +122,24 @@ async def run_clients(
     async with asyncio.TaskGroup() as group:
         observers = cluster.label_observers.values()
         tasks = [group.create_task(observer.watch_files()) for observer in observers]
-        for box_id in model.UPLOADER_IDS:
-            await client.enroll_uploader(box_id)
-        coroutines = [client.watch_statuses(), client.watch_manifests(), client.export_models()]
-        coroutines += map(client.upload_updates, model.UPLOADER_IDS)
-        tasks += map(group.create_task, coroutines)
-        await faults
-        await drain_labels(cluster.history, load)
-        # A frozen fleet has a final version, which every box and replica must reach.
-        await cluster.run_command("freeze")
-        await asyncio.sleep(ROUND_PERIOD_S + 1)
-        await wait_until(lambda: client.exported_version >= client.version, "exports are complete")
-        for task in tasks:
-            task.cancel()
+        try:
+            for box_id in model.UPLOADER_IDS:
+                await client.enroll_uploader(box_id)
+            coroutines = [client.watch_statuses(), client.watch_manifests(), client.export_models()]
+            coroutines += map(client.upload_updates, model.UPLOADER_IDS)
+            tasks += map(group.create_task, coroutines)
+            await faults
+            await drain_labels(cluster.history, load)
+            # A frozen fleet has a final version, which every box and replica must reach.
+            await cluster.run_command("freeze")
+            await asyncio.sleep(ROUND_PERIOD_S + 1)
+            await wait_until(
+                lambda: client.exported_version >= client.version, "exports are complete"
+            )
+        finally:
+            # A request's timeout can absorb a cancellation that coincides with it.
+            while [task for task in tasks if task.cancel()]:
+                await asyncio.sleep(0.1)
     await client.poll_manifests(0)
     await cluster.run_command("versions")
     await cluster.run_command("status")
