@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import random
 import signal
 import sys
@@ -151,6 +152,7 @@ def main() -> int:
     add_option("--repeats", type=int, default=1, help="of each fault")
     add_option("--old-release", type=Path, metavar="PATH", help="the `mirabel` command of 0.4.0")
     options = parser.parse_args()
+    gc.set_threshold(100_000)  # a history has millions of objects, and no cycles
     if options.stages is None:
         options.stages = [name for name in STAGES if name != "upgrade" or options.old_release]
     elif "upgrade" in options.stages and not options.old_release:

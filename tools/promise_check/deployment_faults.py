@@ -1,7 +1,6 @@
 """The faults that need a `Deployment`: partitions, gateways on their own machines, an upgrade."""
 
 import asyncio
-import time
 from functools import partial
 
 from tools.promise_check.cluster import EXECUTABLE, ROUND_PERIOD_S, RecoveryError, wait_until
@@ -183,7 +182,6 @@ class DeploymentSchedule(FaultSchedule):
             await asyncio.sleep(self._random.uniform(0, 3))
         cluster.executable = EXECUTABLE
         await self._wait_for_replicas()
-        cluster.history.upgraded_s = time.monotonic()
         if (command := await cluster.run_command("resume")).exit_status:
             raise RecoveryError(f"`mirabel resume` failed: {command.error}")
         await self._wait_for_versions()

@@ -199,7 +199,6 @@ class History(Struct):
     trained_variants: dict[str, int] = {}  # by the digest of each of the check's updates
     stores: dict[str, Store] = {}
     box_disks: list[BoxDisk] = []
-    upgraded_s: float = 0.0  # until then, the replicas or some of them ran the earlier release
 
     def get_manifests(self) -> dict[int, Manifest]:
         """Return the first manifest that was seen for each round."""

@@ -63,7 +63,7 @@ def check_stored_labels(history: History, exports: dict[int, Export], result: Re
         stored[disk.box_id].update(map(get_label_key, disk.labels[disk.inherited_count :]))
     for batch in history.traffic.label_batches:
         answers = count_posted_labels(batch)
-        found = [counts for counts in answers if counts <= stored[batch.box_id]]
+        found = [c for c in answers if all(n <= stored[batch.box_id][k] for k, n in c.items())]
         if len(found) < min(batch.accepted_count, len(answers)):
             text = f"{batch.box_id} at {batch.sent_s:.3f} s: {len(found)} of {batch.accepted_count}"
             result.add_violation("labels accepted_but_not_stored", text)

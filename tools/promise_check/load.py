@@ -7,7 +7,6 @@ With `--large`, some requests have up to 64 rows. SIGUSR1 ends the labels and th
 
 import asyncio
 import contextlib
-import functools
 import gc
 import http.client
 import io
@@ -65,7 +64,6 @@ def encode_pixels(images: np.ndarray, json_style: str) -> msgspec.Raw:
     return msgspec.Raw(text.replace(b",", b", ") if json_style == "spaced" else text)
 
 
-@functools.cache
 def encode_png(row: int) -> bytes:
     """Return the image as an element of a BYTES tensor. PNG is lossless, so it has one answer."""
     lines = np.pad(_DATASET["images"][row], ((0, 0), (1, 0)))  # each starts with filter type 0
@@ -74,6 +72,9 @@ def encode_png(row: int) -> bytes:
     for chunk in (b"IHDR" + header, b"IDAT" + zlib.compress(lines.tobytes(), 1), b"IEND"):
         content += struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk))
     return struct.pack("<I", len(content)) + content
+
+
+_PNG_FILES = list(map(encode_png, range(len(_DATASET["images"]))))
 
 
 def encode_request(request: Inference) -> tuple[str, dict[str, str], bytes]:
@@ -88,7 +89,7 @@ def encode_request(request: Inference) -> tuple[str, dict[str, str], bytes]:
     data = images.tobytes()
     if request.is_png:
         tensor = {"name": "encoded_image", "datatype": "BYTES", "shape": shape[:1]}
-        data = b"".join(map(encode_png, request.rows))
+        data = b"".join(_PNG_FILES[row] for row in request.rows)
     if request.binary:
         tensor["parameters"] = {"binary_data_size": len(data)}
     else:

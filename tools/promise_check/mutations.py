@@ -1,5 +1,6 @@
 """Violations to plant in a real history, each of which the checks must report."""
 
+import bisect
 from collections.abc import Callable
 
 import numpy as np
@@ -115,10 +116,9 @@ def block_on_trainer(history: History) -> None:
         for fault in history.faults
         if (fault.node_id, fault.kind) == (ISOLATION_BOX_ID, "pause_trainer")
     ]
+    times_s = [time_s for fault in pauses for time_s in (fault.start_s, fault.end_s)]
     for request in history.traffic.inferences:
-        if request.box_id == ISOLATION_BOX_ID and any(
-            fault.start_s <= request.sent_s < fault.end_s for fault in pauses
-        ):
+        if request.box_id == ISOLATION_BOX_ID and bisect.bisect(times_s, request.sent_s) % 2:
             request.received_s += 0.020
 
 

@@ -67,6 +67,8 @@ def check_chain(history: History, exports: dict[int, Export], result: Result) ->
     final_views += [command.output for command in history.list_commands("versions")]
     lost_rounds = list_lost_rounds(history)
     kept = [item for number, item in manifests.items() if number not in lost_rounds]
+    # The command adds this field, empty, to a manifest of 0.4.0.
+    kept, *final_views = ([{"absent_counts": {}} | m for m in ms] for ms in (kept, *final_views))
     if any(view != kept for view in final_views):
         result.add_violation("P2 round_lost", "a final list of manifests lacks a round")
     statuses = Counter((m["reason"] or m["status"]).split()[0] for m in manifests.values())

@@ -284,11 +284,12 @@ def measure_service(requests: list[Inference]) -> np.ndarray:
 def check_isolation(history: History, exports: dict[int, Export], result: Result) -> None:
     """Compare each slot with a stopped trainer to its neighbour. A coin flip set their order."""
     requests = [item for item in group_by_box(history)[ISOLATION_BOX_ID] if not item.malformed]
-    slots = defaultdict(list)
+    requests.sort(key=lambda item: item.sent_s)
+    slots, times_s = defaultdict(list), [item.sent_s for item in requests]
     for fault in history.faults:
         if fault.node_id == ISOLATION_BOX_ID and fault.kind in ("pause_trainer", "control"):
-            slot = [item for item in requests if fault.start_s <= item.sent_s < fault.end_s]
-            slots[fault.kind].append(slot)
+            start, stop = (bisect.bisect_left(times_s, s) for s in (fault.start_s, fault.end_s))
+            slots[fault.kind].append(requests[start:stop])
     differences = [
         measure_service(paused) - measure_service(control)
         for paused, control in zip(slots["pause_trainer"], slots["control"], strict=False)
