@@ -17,13 +17,20 @@ PUBLIC_CONTRIBUTOR_COUNT_MIN = 3
 # Commits are quantised. Counting an update twice or not at all is an error of at least 0.5.
 _MARKER_TOLERANCE = 0.25
 _MARKER_NOISE_MAX = 0.004  # a counted marker is about 0.04
+_MERGE_NOISE_MAX = 0.01
 
 
 def index_variants(manifest: Manifest) -> dict[int, dict]:
     return {item["variant"]: item for item in manifest["variants"]}
 
 
-def holds_updates(export: Export, parent: Export, updates: list[dict], round_number: int) -> bool:
+def holds_updates(
+    export: Export,
+    parent: Export,
+    updates: list[dict],
+    round_number: int,
+    noise_max: float = _MARKER_NOISE_MAX,
+) -> bool:
     """Return whether `export` adds each of `updates` in proportion to its weight, and no other."""
     change = export.markers - parent.markers
     weights = np.zeros_like(change)
@@ -32,7 +39,14 @@ def holds_updates(export: Export, parent: Export, updates: list[dict], round_num
             weights[model.get_marker_column(item["box_id"], round_number)] = item["weight"]
     ratios = change[weights > 0] / weights[weights > 0]
     is_proportional = not len(ratios) or np.ptp(ratios) < _MARKER_TOLERANCE * ratios.max()
-    return bool(is_proportional and np.abs(change[weights == 0]).max() <= _MARKER_NOISE_MAX)
+    return bool(is_proportional and np.abs(change[weights == 0]).max() <= noise_max)
+
+
+def measure_merge_noise(export: Export, base: Export) -> float:
+    """A merge's delta is long, and so its quantisation is coarse. Return half of that step."""
+    gaps = np.diff(np.unique((export.markers - base.markers).round(4)))
+    step = min(gaps[gaps > _MARKER_NOISE_MAX / 4], default=0)
+    return float(np.clip(step / 2, _MARKER_NOISE_MAX, _MERGE_NOISE_MAX))
 
 
 def generate_merged_parents(
@@ -82,7 +96,8 @@ def check_steps(history: History, exports: dict[int, Export], result: Result) ->
                 contributor_ids -= {*model.UPLOADER_IDS}
             if variant and len(contributor_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
                 merged = generate_merged_parents(parents, base, updates, audiences)
-                if any(holds_updates(export, item, updates, number) for item in merged):
+                noise_max = measure_merge_noise(export, base) if is_new else _MARKER_NOISE_MAX
+                if any(holds_updates(export, item, updates, number, noise_max) for item in merged):
                     continue
             parents = [p for p in parents if p and holds_updates(export, p, updates, number)]
             if not parents:
