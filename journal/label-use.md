@@ -144,7 +144,9 @@ The third and the last appeared only after the first two were fixed, in 5 of 120
 
 The cost: an evicted label now counts only in the round of its eviction, and not if the agent restarts in it. Before, the trainer's store could carry it further.
 By default the log has room for more labels than the store, so this needs a small `label_log_bytes_max`, or frames so large that both reach their limit of 256 MiB.
-An eviction of unused labels costs two fsyncs. If the disk refuses the tombstone, they are reported at once, and may yet count.
+An eviction of unused labels costs two fsyncs. If a full disk refuses the tombstone, the writer empties the segment and tries again.
+It first reported those labels at once instead. Real boxes whose disks filled repeatedly then reported up to 32 of about 1,000 labels that had counted too, on 4 of 7 boxes; now none of 7 does.
+A crash between the two steps loses the segment's report. If another process takes the freed space first, the labels are still reported at once, and may yet count.
 
 | Option, not built | Why not |
 | --- | --- |

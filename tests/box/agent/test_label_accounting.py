@@ -6,6 +6,8 @@ coordinators are a model that rejects, omits and rolls back at random.
 
 import asyncio
 import contextlib
+import errno
+import functools
 import random
 import time
 from unittest.mock import AsyncMock, Mock
@@ -21,12 +23,13 @@ from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage import evicted_labels
 from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord, find_log_end
 from mirabel.box.storage.outbox import Outbox
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.trainer import Trainer
-from mirabel.common.files import compute_digest
+from mirabel.common.files import compute_digest, write_atomically
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.exchange.variants import ModelPointer, VariantPointer
 from mirabel.learning.model.examples import Examples
@@ -165,7 +168,10 @@ class Box:
         state.set_label_log_end(find_log_end(directory))
         state.record_label_flush(time.monotonic())
         read_used_labels = Outbox(directory).read_used_labels
-        self.writer = LabelLogWriter(directory, self.log_bytes_max, 1, read_used_labels)
+        record_drops = functools.partial(state.record_dropped_labels, "unwritable")
+        self.writer = LabelLogWriter(
+            directory, self.log_bytes_max, 1, read_used_labels, record_drops
+        )
         self.resources.callback(self.writer.close)
         self.restart_trainer()
         await self.restart_agent()
@@ -343,13 +349,14 @@ def test_every_label_is_counted_once_or_reported_as_dropped(tmp_path, monkeypatc
         assert box.count_dropped_labels() == 0
 
 
+@pytest.mark.parametrize("label_count", [96, 1000])
 @pytest.mark.parametrize("fault", [None, "no_compute", "trainer", "agent", "box", "rollback"])
-def test_evicted_labels_count_from_memory_or_are_reported_as_dropped(tmp_path, fault):
+def test_evicted_labels_count_from_memory_or_are_reported_as_dropped(tmp_path, fault, label_count):
     async def run_history(box):
         await run_round(box)
         box.has_compute = fault != "no_compute"
-        for _ in range(12):
-            box.clock[0] += 1
+        for _ in range(label_count // 8):
+            box.clock[0] += 12 * 8 / label_count
             box.add_labels(DAY, 8)
             await box.run_processes()
         kept_counts.append(sum(len(x.examples) for x in LabelLogReader(tmp_path).read_records()))
@@ -364,4 +371,25 @@ def test_evicted_labels_count_from_memory_or_are_reported_as_dropped(tmp_path, f
     kept_counts = []
     box = run_box(tmp_path, 0, 1 << 13, run_history)
     assert kept_counts[0] < 96
-    assert box.count_dropped_labels() == (96 - kept_counts[0] if fault else 0)
+    assert box.count_dropped_labels() == (label_count - kept_counts[0] if fault else 0)
+
+
+def test_full_disk_does_not_report_counted_labels_as_dropped(tmp_path, monkeypatch):
+    """The disk has no free block until an eviction releases its segment's."""
+
+    def write_if_free(path, content, **options):
+        if path.with_suffix("").stat().st_size:
+            raise OSError(errno.ENOSPC, "no space")
+        write_atomically(path, content, **options)
+
+    async def run_history(box):
+        for _ in range(3):
+            await run_round(box)
+            for _ in range(12):
+                box.clock[0] += 1
+                box.add_labels(DAY, 8)
+                await box.run_processes()
+
+    monkeypatch.setattr(evicted_labels, "write_atomically", write_if_free)
+    box = run_box(tmp_path, 0, 1 << 13, run_history)
+    assert (box.coordinators.counted.sum(), box.count_dropped_labels()) == (3 * 96, 0)

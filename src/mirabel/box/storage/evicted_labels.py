@@ -5,6 +5,7 @@ tombstone for each segment that it evicts with unused labels, and only the agent
 """
 
 import contextlib
+import os
 from pathlib import Path
 
 import numpy as np
@@ -17,8 +18,12 @@ _SUFFIX = ".evicted"
 
 
 def write_tombstone(segment_path: Path, positions: Array) -> None:
-    content = positions.astype("<i8").tobytes()
-    write_atomically(segment_path.with_suffix(_SUFFIX), content, mode=0o600)
+    """On a full disk, take the space from the segment. Its name keeps the log's start unchanged."""
+    try:
+        _write_positions(segment_path, positions)
+    except OSError:
+        os.truncate(segment_path, 0)
+        _write_positions(segment_path, positions)
 
 
 def read_evicted_positions(data_dir: Path) -> Array:
@@ -42,7 +47,7 @@ def settle_evicted_labels(
             if len(remaining) == 0:
                 path.unlink()
             elif len(remaining) < len(unused):
-                write_tombstone(path, remaining)
+                _write_positions(path, remaining)
             dropped_count += len(unused) - len(remaining)
     return dropped_count
 
@@ -57,3 +62,8 @@ def _read_tombstones(data_dir: Path) -> dict[Path, Array]:
             content = path.read_bytes()
             tombstones[path] = np.frombuffer(content, "<i8", len(content) // 8)
     return tombstones
+
+
+def _write_positions(segment_path: Path, positions: Array) -> None:
+    content = positions.astype("<i8").tobytes()
+    write_atomically(segment_path.with_suffix(_SUFFIX), content, mode=0o600)

@@ -237,7 +237,7 @@ class LabelLogWriter:
             if len(positions := positions[used.find_unused(positions)]):
                 try:
                     write_tombstone(path, positions)
-                except OSError:  # a full disk needs the segment's space all the more
+                except OSError:  # the segment goes anyway, or no further label could be stored
                     self._record_dropped_labels(len(positions))
             remove_obsolete_file(path)
             del sizes[path]
