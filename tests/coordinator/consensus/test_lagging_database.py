@@ -132,8 +132,11 @@ def test_member_that_is_damaged_before_its_first_quorum_does_not_overwrite_the_i
         assert intact.read_value("last") == "1"
 
 
-def test_proven_majority_restarts_while_the_disk_of_a_running_peer_hangs(tmp_path):
-    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+@pytest.mark.parametrize(("replica_count", "damaged_count"), [(3, 0), (5, 2)])
+def test_proven_majority_restarts_while_the_disk_of_a_running_peer_hangs(
+    tmp_path, replica_count, damaged_count
+):
+    with create_replicas(tmp_path, replica_count, has_progress_dir=True) as replicas:
         hung, *healthy = replicas
         start_replicas(replicas)
         hung.write_value("value-20")
@@ -141,6 +144,8 @@ def test_proven_majority_restarts_while_the_disk_of_a_running_peer_hangs(tmp_pat
         wait_until(hung.has_snapshot)
         for replica in healthy:
             replica.kill()
+        for replica in healthy[:damaged_count]:
+            replica.replace_in_database(b"value-20", b"value-19")
         hung.config.data_dir.with_suffix(".hung").touch()
         for replica in healthy:
             replica.start()

@@ -92,6 +92,28 @@ def test_exits_that_the_machine_causes_stop_no_peer(tmp_path):
         wait_until_joined(replicas)
 
 
+def test_member_that_is_paused_at_each_start_stops_no_peer(tmp_path, monkeypatch):
+    pause_file = tmp_path / "pause"
+    script = f'if [ "$1" != --version ] && [ -e {pause_file} ]; then kill -STOP $$; fi'
+    with create_replicas(tmp_path) as replicas:
+        paused, *others = replicas
+        wrap_etcd(paused, tmp_path / "etcd", script)
+        start_replicas(replicas)
+        paused.write_value("20")
+        paused.kill()
+        pause_file.touch()
+        members = [replica.list_members() for replica in others]
+        with monkeypatch.context() as patch:
+            patch.setenv("STALL_TIMEOUT_COUNT", "1")
+            wait_for_member_starts(paused, 2)
+        others[0].write_value("21")
+        assert paused.get_waiting_reason()
+        assert [replica.list_members() for replica in others] == members
+        pause_file.unlink()
+        wait_until_joined(replicas)
+        assert paused.read_value() == "21"
+
+
 @pytest.mark.parametrize("restarted_count", [1, 3])
 def test_files_that_hang_etcd_block_no_restart(tmp_path, restarted_count):
     """The wrapper hangs on any data directory that has the file `damage`."""
