@@ -154,9 +154,14 @@ A crash between the two steps loses the segment's report. If another process tak
 | The trainer publishes what it holds in shared memory | A reboot loses it, and labels evicted while it is stopped are missing |
 | Refuse labels while the log is full of unused ones | A long outage would keep the oldest labels in place of the newest |
 
-**Boxes of 0.4.0** cannot be helped, as its source shows. The first step moves a label's weight into the round, and a new round or base discards that.
-Its `accept_status` only logs. If a replica hid the new round, the box would at most send the same bytes again. Counting those in a later round breaks P4, and after a rollback
+**Boxes of 0.4.0** cannot be helped by any reply, as its source shows. The first step moves a label's weight into the round, and a new round or base discards that.
+Its `accept_status` only logs. If a replica hid the new round, the box would at most send the same bytes again. Counting a late update breaks P4, and after a rollback
 would apply a step of the withdrawn model.
+
+The first conclusion, that no change could help, was too wide. A round that is skipped as `too_few_contributors` keeps its base, so the replicas could count its updates in the next,
+for each box that sends no newer one. Three real boxes of 0.4.0 lost 13, 10 and 11 labels in one such round, which replicas of 0.4.0 would have committed.
+This is not built. The close's proof that nothing counts twice is that only an update's own round can count it, the spool is pruned by round,
+and a box with a steady supply of labels does send a newer update.
 
 ## Late labels on real boxes
 
