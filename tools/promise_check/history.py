@@ -8,6 +8,7 @@ from msgspec import Struct
 DEADLINE_S = 0.150
 NEVER_S = 1e12
 NO_REPLY = 0
+DRAIN_STEP = "drain the labels"
 
 Manifest = dict[str, Any]
 

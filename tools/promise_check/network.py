@@ -5,7 +5,7 @@ import os
 import subprocess
 from collections.abc import Iterable
 
-OPERATOR_ADDRESS = "10.77.0.1"
+OPERATOR_ADDRESS = "192.0.2.1"  # the range for documentation (RFC 5737)
 _CLONE_NEWNET = 0x40000000
 _UNUSED_MAC_ADDRESS = "02:00:00:00:00:ff"
 
@@ -22,7 +22,7 @@ class Network:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "unshare")
         commands = ["link set lo up", "link add name bridge0 type bridge", "link set bridge0 up"]
         run_ip_commands([*commands, f"address add {OPERATOR_ADDRESS}/24 dev bridge0"])
-        self.addresses = {item: f"10.77.0.{10 + index}" for index, item in enumerate(node_ids)}
+        self.addresses = {item: f"192.0.2.{10 + index}" for index, item in enumerate(node_ids)}
         self._holders: dict[str, subprocess.Popen] = {}
         for index, node_id in enumerate(node_ids):
             # The holder keeps the namespace while its node is dead, and exits with this process.

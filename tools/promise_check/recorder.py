@@ -21,7 +21,7 @@ from tools.promise_check.deployment import Deployment
 from tools.promise_check.deployment_faults import DeploymentSchedule
 from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.fleet_client import FleetClient
-from tools.promise_check.history import History, Traffic
+from tools.promise_check.history import DRAIN_STEP, History, Traffic
 from tools.promise_check.label_checks import compute_balance, index_counted_rounds
 from tools.promise_check.stalls import parse_stalls
 from tools.promise_check.stores import read_stores
@@ -108,7 +108,7 @@ def has_evicted_labels(history: History) -> bool:
 
 async def drain_labels(history: History, load: asyncio.subprocess.Process) -> None:
     """End the labels and the surge, so that each box has the compute to train on what it holds."""
-    history.steps.append((time.monotonic(), "drain the labels"))
+    history.steps.append((time.monotonic(), DRAIN_STEP))
     load.send_signal(signal.SIGUSR1)
     for _ in range(_DRAIN_ROUND_COUNT_MAX):
         await asyncio.sleep(ROUND_PERIOD_S)

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from tools.promise_check.evidence import Export, Result
-from tools.promise_check.history import DEADLINE_S, History, Inference
+from tools.promise_check.history import DEADLINE_S, DRAIN_STEP, History, Inference
 from tools.promise_check.serving_checks import group_by_box, list_outages
 
 _WINDOW_S = 2.0
@@ -48,6 +48,8 @@ def check_throughput(history: History, exports: dict[int, Export], result: Resul
         starts_s = first_s + _WINDOW_S * np.arange(len(offered))
         is_judged = offered >= _OFFERED_ROW_COUNT_MIN
         is_judged[-1] = False  # the load ends within it
+        for time_s in (time_s for time_s, name in history.steps if name == DRAIN_STEP):
+            is_judged &= (starts_s + _WINDOW_S < time_s) | (starts_s > time_s)  # so does the surge
         for start_s, end_s in list_disturbances(history, box_id, all_requests):
             is_judged &= (starts_s + _WINDOW_S < start_s) | (starts_s > end_s + _RECOVERY_S)
         peak = max(served[is_judged], default=0) or math.inf
