@@ -62,7 +62,7 @@ that weighting has nothing left to do.
   alike task mixes. One score per update makes the running sums exact with one vector per group.
 - **The discount for untrained labels** is gone. Removing it changed the bad-answer rate by +0.35,
   +0.14, +0.12, -0.08 and -0.13 on `storm`, and by +0.15, -0.15 and -0.44 on `budget_245`: 0.0 on average.
-- **The label rate** is new. A box's score is its requests, weighted by the task weights.
+- **The label rate** is new. A box's score is its requests, weighted by the task weights. Boxes with no drift [later lost that factor](cohorts.md#a-surge-was-counted-twice).
 
 On `uneven_labels` with 30 boxes, the task weights gained 1.2 and 1.6 points with variants (synthetic
 seed 1, Fashion-MNIST seed 2), and 1.3 and 0.9 with one model. A prototype had 4 to 9. A likely reason

@@ -123,7 +123,22 @@ The close must reuse the rehearsal's sum, since another order of additions round
 | Passes | 3.7, 3.7 | 0.9, 0.9 |
 | Is refused at every length | 12.8, 15.6 | 2.0, 1.7: the gate was still running, and the variant did not wait |
 
-A variant of a whole model still runs one pass of its own, to find whether it is harmless.
+**A whole model's variants ran the gate's rows too.** We had counted one pass each, to find whether it is harmless. The refit of heads took two more for each task without a drift, and the shards' probes up to 768 rows in unoptimised PyTorch.
+The variants now share a budget of 1 s, in passes of the gate's shortest duration. A row that several tasks share runs once. With under three passes a variant is not measured for harm, so clean cameras stay on the stable model, and its refit and probes use fewer rows.
+The close of a convolutional network whose pass takes about 2 s, in one process on four shared cores:
+
+| Variants | Before, s | Now, s |
+| --- | --- | --- |
+| 2 | 12.1 | 1.6 |
+| 4 | 21.8 | 1.5 |
+
+Few rows suffice, since the refit's targets are the stable model's logits. The perceptron's other tasks had a held-out accuracy of 94.0%, and after three random perturbations of its layers:
+
+| Refit on | None | 27 rows a task | 134 | All 1,330 |
+| --- | --- | --- | --- | --- |
+| Accuracy, % | 92.2, 90.6, 73.9 | 93.0, 92.3, 91.2 | 92.4, 92.5, 91.7 | 92.9, 92.8, 92.5 |
+
+Harmless variants gained [about half a point](variant-rules.md), which a slow gate now forgoes; a commit after 10 s costs over 2. The simulator has no budget, so that its results do not depend on the host.
 
 **"No variant waits" was too strict.** An independent test had seven real boxes, three of them drifted and one of 0.4.0, in rounds of 20 s. With a pass of 7 s, above the lead's limit of 5 s,
 the stable model's updates were rejected in five of six rounds, and the box of 0.4.0, which spends a label when it trains on it, had 262 of its 1,678 counted. With a pass of 0.5 s, a closer that
@@ -141,6 +156,25 @@ A box now compares the kernel's round trip time on its upload with a probe of th
 One box returned when the queue had drained, and took 11 s, so it now stays away. Ten runs on a heavily loaded host then had delays of 0.3 to 4.8 s, and 5.3 s once, and counted every update. In the two longest, an upload had first stalled for about 3 s.
 A queue that has just filled delays the first acknowledgement too, so the kernel's estimate was still short. Unanswered retransmissions now count as congestion: eight runs had 0.1 to 2.7 s, against 0.5 to 5.2 s in the eight before.
 At 100 kbit/s, with 20% loss, or with either direction cut, the delay was at most 0.2 s, one run each for the leader and a follower.
+
+## A replica that has just died
+
+With 6,000 real boxes and a leader cut off 4 s before the end, a commit took 5.4 s. Three of 602 uploads had begun toward the dead machine, and moved only after 5.2 s.
+The rule above ignores a silence of over 2 s, but the kernel counts it from the last acknowledgement, so a pooled connection's idle time was included. And a probe of 2 s, begun after 1 s, outlasted an attempt that had failed to connect.
+With packets dropped on loopback, an upload is now accepted elsewhere after 1.0 s on a pooled connection and 2.0 s on a new one, against 3.3 and 3.0 s.
+
+## The stress scenarios of 0.4.0
+
+We ran them on this design, with real processes in network namespaces. One fault appeared. With one machine gone, another replica restarted 5 s before the round's end, became the closer, and skipped the round within a second of the quorum's return:
+0 of 6 updates counted, in both of two runs. The roster was only in memory, so that replica expected nobody. Restored reports now feed the roster, and both runs then counted 6 of 6, after 5.2 and 3.0 s.
+
+| Other faults of one replica, with six boxes | Updates counted | Longest delay of a manifest, s | In 0.4.0 |
+| --- | --- | --- | --- |
+| Paused 89% or 96% of the time | 36 of 36 | 2.9 | 6.4 |
+| 2 or 0.5 Mbit/s | 36 of 36 | 2.0 | 14.9 |
+| 15% or 20% loss | 36 of 36 | 0.3 | 22.4 |
+| Round trips of 400 to 900 ms | 54 of 54 | 1.1 | 20.9 |
+| Five one-way cuts | 90 of 90 | 0.4 | 7.4 |
 
 ## Testing
 

@@ -44,7 +44,20 @@ One case is worse than before: a second, small drift that begins together with a
 
 The last three use a cohort smaller than the default, which adds noise, to save simulation time. Where all boxes share one model, surging ones get more than their requests with or without sampling,
 since their task has the higher weight. A score of requests alone took the excess from 5.3-6.1 points to between -2.7 and 0.2, with equal bad answers (40 boxes, one seed).
-But `uneven_labels` then had 20.57% against 20.22% (20 boxes, one seed), and an excess for the busiest task is what the controller asks for, so the task weights stay. With stale reports the task weights varied by the same 1.58 in both runs. With 24 real boxes and a cohort of 8, five rounds counted 6 to 8 updates.
+But `uneven_labels` then had 20.57% against 20.22% (20 boxes, one seed), and an excess for the busiest task is what the controller asks for, so the task weights stayed at first. With stale reports the task weights varied by the same 1.58 in both runs. With 24 real boxes and a cohort of 8, five rounds counted 6 to 8 updates.
+
+### A surge was counted twice
+
+The target was a share within 5 points. The trial above had removed the task weights from the variants' scores too, although the excess arises only where surging and quiet boxes share the stable model.
+Now only boxes with no drift are weighted by requests alone. They still train with the task weights. Simulated, for seeds 1 to 3:
+
+| | With the task weights | Requests alone |
+| --- | --- | --- |
+| `congested_surge`, 30 boxes: excess over nine rounds, points | +6.0 to +8.1 | -1.3 to +0.2 |
+| Its bad answers, % | 10.10, 9.52, 10.01 | 10.10, 9.48, 10.13 |
+| Bad answers of `uneven_labels`, 20 boxes, % | 20.14, 16.16, 16.60 | 19.80, 15.87, 17.27 |
+
+The means differ by 0.03 and 0.01 point, so the earlier loss of 0.35 on one seed may have been noise.
 
 ## Late updates are dropped
 

@@ -105,6 +105,18 @@ Twice the gateways, each of one process and apart from the replicas, with twice 
 15,000 boxes that start within a minute and each download 2 MB all had it after 60.1 s, with 3.4 of the servers' 4 cores busy. A second round of 50,000 with no fault took 6.5 s
 to reach 99%, and the boxes with a drift were no earlier. The emulator's event loops lagged by 1.9 s in both such rounds, so the gateways' own limit is not known.
 
+### Listing 50,000 boxes
+
+That took 1.3 s, and 3.5 s just after faults. The operator's client asks the next replica if no reply has begun within 0.1 s, and a reply began only once it was complete. So all three replicas built the whole list,
+also for a client that had left. The list is now streamed, and a replica stops when its client leaves. Three idle replicas with 50,000 reports, on a busy host, three calls each:
+
+| | Seconds | CPU s of the replica that answers | Of each other one, with 2 s of idling |
+| --- | --- | --- | --- |
+| Whole reply | 1.5 to 1.7 | 1.2 to 1.3 | 1.2 to 1.4 |
+| Streamed | 1.4 to 1.6 | 1.2 to 1.3 | 0.3 to 0.4 |
+
+That helps only where the replicas compete for cores, as they did in that run. What remains is about 20 µs a box on the replica, a quarter of it for decoding the report, and 8 µs in the client.
+
 ## What an independent test found
 
 Real processes ran in network namespaces, with gateways on machines of their own. Each fault has a test in `tests/gateway` or `tests/coordinator/monitoring`.
