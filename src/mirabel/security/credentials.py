@@ -97,7 +97,8 @@ def verify_authorization(secret: bytes, header: str | None, *roles: Role) -> Ide
 
 def _compute_signature(key: bytes, claims: str) -> str:
     # 128 bits suffice, and every report on a cellular link carries the signature.
-    return hmac.digest(key, claims.encode(), "sha256")[:16].hex()
+    """`hmac.digest` would release the GIL, which a busy replica's event loop then waits for."""
+    return hmac.new(key, claims.encode(), "sha256").digest()[:16].hex()
 
 
 def read_key_file(path: Path) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -27,7 +28,8 @@ from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import Request, StoreBlob, StoreUpload, UploadEntry
 from mirabel.coordinator.replication.heartbeat import Heartbeat
-from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, read_spooled
+from mirabel.coordinator.storage.buffers import allocate_buffer
+from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, open_descriptor
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.coordinator.transport.transfers import send_frame
 from mirabel.security.credentials import verify_authorization
@@ -128,12 +130,14 @@ def _read_upload(
     spool: UploadSpool, path: Path, size: int
 ) -> tuple[UploadEntry, Bytes, CompleteFile]:
     """Return the verified upload of a spooled frame."""
-    file = io.BytesIO(read_spooled(path, 0, UPLOAD_HEADER_BYTES_MAX))
-    entry: UploadEntry = decode_frame_header(file, StoreUpload).entry
-    offset = file.tell()
-    if size - offset != entry.size:
-        raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entry")
-    payload = read_spooled(path, offset, entry.size)
+    with open_descriptor(path) as descriptor:
+        file = io.BytesIO(os.pread(descriptor, UPLOAD_HEADER_BYTES_MAX, 0))
+        entry: UploadEntry = decode_frame_header(file, StoreUpload).entry
+        offset = file.tell()
+        if size - offset != entry.size:
+            raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entry")
+        buffer = allocate_buffer(entry.size)
+        payload = buffer[: os.preadv(descriptor, [buffer], offset)]
     _check_digest(payload, entry.digest)
     return entry, payload, spool.keep_file(path, offset, entry.size)
 

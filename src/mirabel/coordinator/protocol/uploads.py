@@ -4,9 +4,9 @@ They are soft state, which a restart discards. The durable copy of an update is 
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from itertools import islice
 from typing import NamedTuple, Protocol
 
 from mirabel.common.files import Bytes, compute_digest
@@ -19,7 +19,8 @@ from mirabel.coordinator.storage.disk import CorruptDataError, is_data_loss
 logger = logging.getLogger(__name__)
 
 # Decoding a compressed update takes so long that one thread would limit the rate of uploads.
-PRESUM_THREAD_COUNT = 6
+PRESUM_THREAD_COUNT = 4
+PRESUM_BATCH_COUNT_MAX = 4  # a job for each update would spend a flood on handing over the GIL
 
 
 class PayloadFile(Protocol):
@@ -48,6 +49,7 @@ class UploadStore:
         self._read_architecture = read_architecture
         self._write_payload = write_payload
         self._presum_queue = asyncio.Semaphore(PRESUM_THREAD_COUNT)  # waiting occupies no thread
+        self._unsummed: dict[object, tuple[Architecture, UploadEntry, Bytes]] = {}  # oldest first
         self._uploads: dict[int, dict[str, list[HeldUpload]]] = {}  # by round and box
         self._arrivals: dict[int, list[UploadEntry]] = {}  # by round; it only grows
         self.added_at = float("-inf")  # of the latest upload, on the event loop's clock
@@ -93,14 +95,23 @@ class UploadStore:
 
     async def presum_upload(self, entry: UploadEntry, payload: Bytes) -> None:
         """Add a new update to the running sums. Without this, the close reads its file."""
-        head = self._view.head
-        if head is not None and head.round == entry.round:
-            with contextlib.suppress(UnavailableError):
-                architecture = await self._read_architecture(head)
-                async with self._presum_queue:
-                    await asyncio.to_thread(
-                        self._aggregator.presum_update, architecture, entry, payload
-                    )
+        head, token = self._view.head, object()
+        if head is None or head.round != entry.round:
+            return
+        try:
+            self._unsummed[token] = (await self._read_architecture(head), entry, payload)
+            async with self._presum_queue:
+                if token in self._unsummed:  # no earlier batch has taken it
+                    tokens = list(islice(self._unsummed, PRESUM_BATCH_COUNT_MAX))
+                    await asyncio.to_thread(self._presum_batch, [*map(self._unsummed.pop, tokens)])
+        except UnavailableError:
+            pass
+        finally:
+            self._unsummed.pop(token, None)
+
+    def _presum_batch(self, items: list[tuple[Architecture, UploadEntry, Bytes]]) -> None:
+        while items:
+            self._aggregator.presum_update(*items.pop(0))
 
     def discard_upload(self, upload: HeldUpload) -> None:
         """Forget an unreadable copy, so that a peer or the box can replace it."""

@@ -102,7 +102,10 @@ class RoundTimer:
                 continue
             if node.waiting_reason is None:  # no box can upload during an outage or a pause
                 waited_s += min(elapsed_s, -remaining_s, PAUSE_DURATION_MAX_S)
-            if is_due():
+            # A peer's last heartbeat may show a queue that has since drained.
+            if is_due() or (
+                node.is_awaiting_uploads and node.get_progress().has_every_announced_update
+            ):
                 await self._refresh_heartbeats()
                 if is_due():
                     try:

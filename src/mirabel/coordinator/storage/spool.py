@@ -59,11 +59,13 @@ class UploadSpool:
 
     @contextlib.contextmanager
     def create_temporary_path(self) -> Iterator[Path]:
+        """The block must raise, or pass the path to `keep_file`."""
         path = self._create_path()
         try:
             yield path
-        finally:
+        except BaseException:
             self._remove_file(path)
+            raise
 
     @contextlib.contextmanager
     def open_file(
