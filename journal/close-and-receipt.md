@@ -124,7 +124,8 @@ The close must reuse the rehearsal's sum, since another order of additions round
 | Is refused at every length | 12.8, 15.6 | 2.0, 1.7: the gate was still running, and the variant did not wait |
 
 **A whole model's variants ran the gate's rows too.** We had counted one pass each, to find whether it is harmless. The refit of heads took two more for each task without a drift, and the shards' probes up to 768 rows in unoptimised PyTorch.
-The variants now share a budget of 1 s, in passes of the gate's shortest duration. A row that several tasks share runs once. With under three passes a variant is not measured for harm, so clean cameras stay on the stable model, and its refit and probes use fewer rows.
+The variants now share a budget of 1 s, in passes of the gate's shortest duration. A row that several tasks share runs once. With under three passes, a variant's refit and probes use fewer rows. With under 1.25 it is not measured for harm, so clean cameras stay on the stable model.
+At first the refit came first, and three variants of the perceptron, whose pass takes 0.12 s, were then never harmless.
 The close of a convolutional network whose pass takes about 2 s, in one process on four shared cores:
 
 | Variants | Before, s | Now, s |

@@ -319,8 +319,8 @@ def test_variants_run_only_the_rows_that_fit_in_their_budget(monkeypatch, pass_d
     closer.finish_round = functools.partial(closer.finish_round, variant_budget_s=1.0)
     monkeypatch.setattr(type(MODEL), "prepare", prepare_counted)
     result = close_round(closer, base, create_updates("rain", 3, 1) | create_updates("fog", 3, 2))
-    assert 0.75 * 300 / pass_duration_s <= sum(row_counts) <= 300 / pass_duration_s + 4
-    assert [item.is_harmless for item in result.table.variants] == [False, False]
+    assert 0.7 * 300 / pass_duration_s <= sum(row_counts) <= 300 / pass_duration_s + 4
+    assert [item.is_harmless for item in result.table.variants] == [pass_duration_s < 0.4] * 2
 
 
 @pytest.mark.parametrize(("pass_count_max", "expected_count"), [(1, 128), (0.1, 30), (0.001, 9)])

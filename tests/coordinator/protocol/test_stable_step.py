@@ -165,7 +165,7 @@ async def test_early_round_does_not_wait_for_a_gate_that_is_still_running(fleet)
     assert (counts, set(reasons.values()), len(reasons)) == ({1: 1}, {"after_gate"}, 3)
 
 
-@pytest.mark.parametrize(("pass_duration_s", "expected_count"), [(0.1, 1), (0.6, 0)])
+@pytest.mark.parametrize(("pass_duration_s", "expected_count"), [(0.1, 1), (0.9, 0)])
 async def test_variant_runs_no_pass_of_a_slow_gate(fleet, pass_duration_s, expected_count):
     await fleet.send_updates(range(100, 103), drift_scores=(20, 0))
     fleet.node.aggregator._closer[1].gate.pass_duration_s, fleet.pass_count = pass_duration_s, 0

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
 from mirabel.learning.aggregation.gate import ValidationGate, Verdict
-from mirabel.learning.aggregation.head_refitting import REFIT_PASS_COUNT, compute_head_corrections
+from mirabel.learning.aggregation.head_refitting import compute_head_corrections
 from mirabel.learning.aggregation.influence import (
     assign_shards,
     compute_shard_factors,
@@ -57,6 +57,7 @@ logger = logging.getLogger(__name__)
 
 # Six models run on the probes, each unoptimised and on one thread, and so a few times as slowly.
 _PROBE_PASS_FRACTION = 1 / 50
+_REFIT_PASS_COUNT_MIN = 0.25  # more rows gain less than the pass that finds a variant harmless
 
 
 class BaseVersion(NamedTuple):
@@ -335,6 +336,8 @@ class RoundCloser:
             total = total * policy.variants.stable_step_fraction
             tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
         stable, parent = base.weights[STABLE], base.weights[target.parent]
+        measures_harm = pass_count_max >= 1 + _REFIT_PASS_COUNT_MIN
+        refit_pass_count = pass_count_max - measures_harm
         for step in propose_steps(model, policy, total, target.effective_count):
             step = step + offset
             # Scales fit one camera's statistics, and no head can repair that for another camera.
@@ -343,7 +346,7 @@ class RoundCloser:
             if entry and not model.trains_scales and (step.any() or not entry.private_box_ids):
                 moved = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
                 step = step + compute_head_corrections(
-                    model, self.gate, stable, moved, entry.task_indices, pass_count_max
+                    model, self.gate, stable, moved, entry.task_indices, refit_pass_count
                 )
             candidate, delta_bytes = apply_step(model, policy, parent, step)
             verdict = self.gate.check_finite(candidate)
@@ -353,7 +356,7 @@ class RoundCloser:
                 break
         if verdict.defect and not verdict.may_be_noise:
             return None, verdict._replace(defect=f"validation_failed: {verdict.defect}")
-        if target.entry and not model.trains_scales and pass_count_max >= REFIT_PASS_COUNT + 1:
+        if target.entry and not model.trains_scales and measures_harm:
             limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
             verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
         return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict

@@ -12,7 +12,7 @@ from mirabel.learning.model.model import Model
 
 # Shrinks the change toward zero. It is relative to the mean square of a feature, in rows.
 _PENALTY_ROW_COUNT = 20.0
-REFIT_PASS_COUNT = 2  # one of the variant, and one of the stable model
+_PASS_COUNT = 2  # one of the variant, and one of the stable model
 
 
 @np.errstate(all="ignore")
@@ -31,7 +31,7 @@ def compute_head_corrections(
     step = np.zeros(model.parameter_count, np.float32)
     changes = model.view_parameters(step)
     tasks = set(range(model.task_count)).difference(drifted, model.detectors)
-    row_fraction = min(pass_count_max / REFIT_PASS_COUNT, 1.0)
+    row_fraction = min(pass_count_max / _PASS_COUNT, 1.0)
     stable_features = gate.compute_features(stable, tasks, row_fraction)
     for task, features in gate.compute_features(weights, tasks, row_fraction).items():
         columns = model.head_slices[task]
