@@ -106,6 +106,18 @@ async def test_bodies_of_any_size_arrive_intact_on_one_connection(server, monkey
         assert len({request.protocol for request in server.finished_requests}) == 1
 
 
+async def test_pipelined_bodies_that_bypass_the_parser_stay_apart(server):
+    head = b"POST /body HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n"
+    bodies = [CONTENT[size:][:size] for size in (700_001, 5, 3_000_000, 40_000, 300_000)]
+    async with server.serve(), asyncio.timeout(20):
+        requests = b"".join(head % len(body) + body for body in bodies)
+        reader, writer = await server.open_connection(requests)
+        for body in bodies:
+            assert (await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 200")
+            assert await reader.readexactly(64) == compute_digest(body).encode()
+        writer.close()
+
+
 async def test_server_needs_no_constant_that_conda_forges_python_lacks(server, monkeypatch):
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
     async with server.serve(), asyncio.timeout(5), server.create_transfers() as client:
