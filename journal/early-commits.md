@@ -107,3 +107,24 @@ Four changes only show on real processes or in a large fleet. They were not meas
 **Only a box that trains a whole model on labels drops its margins.** One without labels announces nothing, so the close does not wait for it: without
 margins, its update missed the round in a test. For scales the change was not measured. In that test's first rounds of 3 s, some boxes align while others
 train on labels, and only one or two updates of three count. We first blamed the later stop, but it happens with the usual margins too.
+
+## Boxes with a drift install first
+After a commit, every agent of a shared machine installs at once. An early version changes nothing but the number for 70% of them, yet each takes about 30 ms.
+They now wait for a random 25 to 85% of the round, of at most 15 s, unless they see a drift. Real boxes on three shared cores, with 30% of them in a surge and a drift; one run each, by seed:
+
+| Boxes for each core | Build | From a commit until 90% of the drifted boxes serve it, s | Second round's training, device s | Wrong or refused in 60 s, % |
+| --- | --- | --- | --- | --- |
+| 25 | Shorter rounds | 3.4-4.6; 3.4-3.9 | 0.7; 0.6 | 40.4; 40.1 |
+| 25 | With the wait | 1.9-2.1; 1.9-2.5 | 1.0; 1.3 | 38.6; 40.7, with 7% withheld |
+| 31 | Rounds of 12, 36 s | 6.9-12.9; 6.1-11.4 | 1.5; 1.8 | 51.1; 56.1 |
+| 31 | Shorter rounds | 5.1-5.9; 6.6-7.8 | 0.7; 0.6 | 49.8; **57.6** |
+| 31 | With the wait | 3.6-6.4; 2.2-3.6 | **0.0**; 0.6 | **56.5**; 50.7 |
+
+**At 31 boxes a core the gain is within the noise, and trainers still starve:** in one run the second round had no update. Servers and generators take 70% of those cores, and agents, which precede
+trainers, most of the rest. The wait moves their work and removes none. A profile of that work is flat. What it offered, and why it was not built:
+
+| Option | It would save, of 30 ms on a quiet box and 50 on a drifted one |
+| --- | --- |
+| A hard link for an unchanged file | 1.4 ms |
+| Applying a delta in place | About 6 ms, nearly all page faults. Version 1's header can differ, so it needs a second path |
+| No job for a trainer that skips the round | 12 ms of a quiet trainer. But the label log's eviction follows the trainer's position |

@@ -9,6 +9,7 @@ always: verify, fsync the model, fsync the selection, fsync the floor, announce.
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections.abc import Callable, Mapping
 
@@ -39,6 +40,11 @@ from mirabel.wire.client import RefusedError, UnavailableError
 
 logger = logging.getLogger(__name__)
 
+# An install that only changes the version's number waits for a random part of an early round,
+# of which at most `_DEFERRAL_WINDOW_MAX_S` counts.
+_DEFERRAL_FRACTIONS = (0.25, 0.85)
+_DEFERRAL_WINDOW_MAX_S = 15.0
+
 
 class _BudgetError(Exception):
     """`monthly_bytes_max` does not allow a download yet."""
@@ -54,7 +60,7 @@ class ModelInstaller:
             config.version_floor_file, config.fleet.fleet_id
         )
         self._signal = Signal()
-        self._choice: object = (None, (None, ()))  # at the last `review_choice`
+        self._choice: object = (None, (None, ()), False)  # at the last `review_choice`
         self._selected, files = self._store.read_selection(), self._store.list_models()
         newest_version = max((file.version for file in files), default=0)
         self.planner = ModelPlanner(
@@ -65,6 +71,7 @@ class ModelInstaller:
         self._restore_selection()
         self._downloader = ModelDownloader(context, self._store, self.planner)
         self._unfinished: tuple[Fetch, ModelPointer] | None = None
+        self._deferral_end_s = 0.0
         self._has_write_failed = False
         self._invalid_model: LoadFailure | None = None  # until a later fetch succeeds
         self._loads = LoadMonitor(context.shared_state)
@@ -85,10 +92,18 @@ class ModelInstaller:
         if not self._is_minimum_proven or self.planner.plan_fetch():
             self._signal.notify()
 
+    def defer_unchanged_model(self, early_round_s: float) -> None:
+        """Let boxes with a drift install first, in case they share this one's machine.
+
+        Call this as a round begins, with its remaining time if it is early, and otherwise with 0.
+        """
+        delay_s = random.uniform(*_DEFERRAL_FRACTIONS) * min(early_round_s, _DEFERRAL_WINDOW_MAX_S)
+        self._deferral_end_s = time.monotonic() + delay_s
+
     def review_choice(self) -> None:
         """Call this after the selector has acted. A failed fetch keeps its backoff."""
         planner = self.planner
-        choice = (planner.plan_fetch(), planner.get_stable_cameras())
+        choice = (planner.plan_fetch(), planner.get_stable_cameras(), planner.selector.has_drift)
         if choice != self._choice:
             self._choice = choice
             self._signal.notify()
@@ -157,6 +172,9 @@ class ModelInstaller:
             await self._read_current_version()
             await self._announce_installed_model()
         while (fetch := self.planner.plan_fetch()) and (pointer := self.planner.pointer):
+            if (delay_s := self._get_deferral_s(fetch.file)) > 0:
+                await self._signal.wait(delay_s)
+                continue
             is_affordable = context.budget.allows_transfer(
                 Priority.UPLOAD, context.budget.model_bytes
             )
@@ -180,6 +198,13 @@ class ModelInstaller:
             self.planner.review_choice(time.monotonic())
             await self._announce_installed_model()
             self._on_fetched()
+
+    def _get_deferral_s(self, file: ModelFile) -> float:
+        installed, has_drift = self.planner.installed, self.planner.selector.has_drift
+        is_served = installed is not None and installed.version == self._get_announced_version()
+        is_unchanged = installed is not None and installed.digest == file.digest
+        may_wait = is_served and is_unchanged and not has_drift
+        return self._deferral_end_s - time.monotonic() if may_wait else 0.0
 
     async def _repair_files(self) -> None:
         """Replace the damaged files of the installed version. No new version may come."""

@@ -164,9 +164,12 @@ class Agent:
         if machine.is_stale(directive):
             self._installer.offer_newer_pointer(directive.model)
             return False
-        if directive.round != machine.key.round:
+        if is_new_round := directive.round != machine.key.round:
             self._log_round_traffic(machine.key.round)
         self._uploader.accept_directive(directive)
+        if is_new_round:
+            is_early = machine.is_early() and not directive.frozen
+            self._installer.defer_unchanged_model(directive.remaining_s if is_early else 0.0)
         self._installer.review_plan()
         self._flush_state()
         return True

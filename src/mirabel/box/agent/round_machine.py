@@ -360,13 +360,13 @@ class RoundMachine:
             self._models.start_turn(labels, key.round, onset_max_s)
 
     def _get_turn(self) -> tuple[LabelTurn, ModelFile] | None:
-        return None if self._is_early() else self._models.get_turn()
+        return None if self.is_early() else self._models.get_turn()
 
     def _owes_result(self) -> bool:
         """A result, such as `trainer_late`, means that the upload was due and had no update."""
         return self._was_heard_in_time and self.last_result.round != self.key.round
 
-    def _is_early(self) -> bool:
+    def is_early(self) -> bool:
         return self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
 
     def _has_labels(self, log_end_position: int) -> bool:
@@ -378,7 +378,7 @@ class RoundMachine:
         if not self.invitation.is_invited:
             return "not_invited"
         # It would cost bytes, and the gate would delay the commit that other boxes wait for.
-        return "early_round" if self._is_early() and not self._models.selector.has_drift else None
+        return "early_round" if self.is_early() and not self._models.selector.has_drift else None
 
     def _review_invitation(self, directive: Directive, now_s: float) -> None:
         if self._phase is _Phase.TRAINING:
@@ -509,7 +509,7 @@ class RoundMachine:
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
         # Only a box with labels announces. For scales, see journal/early-commits.md.
         is_awaited = self._has_labels(self._log_end_position) and not directive.model.trains_scales
-        is_awaited &= self._is_early() or self.is_urgent
+        is_awaited &= self.is_early() or self.is_urgent
         # A drift's training begins with the notice, however long the round had been open.
         start_time_s = max(self._start_time_s, self._shortened_time_s if is_awaited else -math.inf)
         duration_s = max(self._end_time_s - start_time_s, 0.0)
