@@ -28,7 +28,7 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | P1 exempts a slowdown's first second, and stops were tested without a latency target | `test_late_replies.py` |
 | The default codec's error bound | `test_original_bounds.py`: 0.77 of a Gaussian vector against 0.5 |
 | 50 idle units a second, on one seed | The same file: 39 on the worst of ten |
-| The trainer's base is resident only while it is read | The same file: it keeps one verified copy, unless it shares the server's |
+| The trainer's base is resident only while it is read | The same file: it keeps one verified copy, [of its own](whole-fleet.md) |
 | A box downloads only the deltas of the variant that it serves | The same file: 5 deltas against 2, unless the variant is harmless |
 | Two boxes that alarm stay in their variant if no number is free | The same file: that now takes three |
 | In the lifecycle's random test, `no_free_variant` implies that every number is in use | `test_variant_rules.py`: a variant's last boxes evict no unused public one beside a private one |

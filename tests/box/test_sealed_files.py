@@ -9,6 +9,7 @@ import pytest
 from mirabel.box import sealed_files
 from mirabel.box.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
 from mirabel.box.sealed_files import map_sealed_copy, map_sealed_tensors
+from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
@@ -36,6 +37,17 @@ def test_equal_files_share_one_copy_that_is_freed_with_its_last_user(path):
     buffers.clear()
     assert list_mapped_inodes() <= inodes
     assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count
+
+
+def test_servers_share_no_copy_with_a_process_of_low_priority(path):
+    model = load_model(ModelSpec((TaskSpec("task", 2),)))
+    path.write_bytes(model.serialize(model.initialize_weights(0)))
+    failure_count, inodes = memoryview(bytearray(8)).cast("q"), list_mapped_inodes()
+    loaded, copy_counts = [], []
+    for is_server in (False, True, True, False):
+        loaded.append(VerifiedModelReader(model, failure_count, is_server).read_model(path))
+        copy_counts.append(len(list_mapped_inodes() - inodes))
+    assert copy_counts == [1, 2, 2, 3]
 
 
 def test_equal_tensors_share_one_contiguous_copy(path):

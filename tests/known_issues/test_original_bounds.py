@@ -38,7 +38,7 @@ def test_lazy_batching_leaves_50_units_a_second_with_every_seed():
     assert min(item.leftover_units_per_s for item in outcomes) > 50
 
 
-@mark_known_issue("the trainer keeps a verified copy in memory, unless the server shares one")
+@mark_known_issue("the trainer keeps a verified copy in memory")
 def test_trainers_base_is_resident_only_while_it_is_read(tmp_path, monkeypatch, request):
     monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", tmp_path)
     box_trainer, first_job = map(request.getfixturevalue, ("trainer", "job"))

@@ -30,16 +30,21 @@ _PART_BYTES = 1 << 16
 _TENSORS_SUFFIX = "t"  # or a file and its own tensors could keep replacing one link
 
 
-def map_sealed_copy(path: Path) -> tuple[memoryview, str]:
-    """Return the content of `path` and its digest. The kernel frees a copy with its last user."""
-    digest = compute_file_digest(path)
-    if shared := _map_linked_copy(digest, -path.stat().st_size % _CACHE_LINE_BYTES):
-        return shared, digest
+def map_sealed_copy(path: Path, is_shared: bool = True) -> tuple[memoryview, str]:
+    """Return the content of `path` and its digest. The kernel frees a copy with its last user.
+
+    `mmap` and `munmap` of one copy take one kernel lock, in order of arrival. So a process of low
+    priority must not share a copy that servers map and unmap: journal/whole-fleet.md.
+    """
+    if is_shared:
+        digest = compute_file_digest(path)
+        if shared := _map_linked_copy(digest, -path.stat().st_size % _CACHE_LINE_BYTES):
+            return shared, digest
     with path.open("rb") as file:
         if not (byte_count := os.fstat(file.fileno()).st_size):
             raise OSError(f"{path} is empty")
         parts = iter(functools.partial(file.read, _PART_BYTES), b"")
-        return _create_copy(parts, -byte_count % _CACHE_LINE_BYTES)
+        return _create_copy(parts, -byte_count % _CACHE_LINE_BYTES, "" if is_shared else None)
 
 
 def map_sealed_tensors(tensors: Weights) -> Weights:
@@ -60,7 +65,8 @@ def map_sealed_tensors(tensors: Weights) -> Weights:
     return copies
 
 
-def _create_copy(parts: Iterable[bytes], offset: int, suffix: str = "") -> tuple[memoryview, str]:
+def _create_copy(parts: Iterable[bytes], offset: int, suffix: str | None) -> tuple[memoryview, str]:
+    """`suffix` is that of the link through which others share the copy. With `None` it has none."""
     with contextlib.ExitStack() as stack:
         copy = stack.enter_context(os.fdopen(memory_files.create_memory_file(_NAME), "wb"))
         copy.write(bytes(offset))
@@ -70,6 +76,8 @@ def _create_copy(parts: Iterable[bytes], offset: int, suffix: str = "") -> tuple
         buffer = CopyableMapping(copy.fileno())
         weakref.finalize(buffer, stack.pop_all().close)
     digest = compute_digest(content := memoryview(buffer)[offset:])
+    if suffix is None:
+        return content, digest
     if shared := _map_linked_copy(digest, offset, suffix):  # another process was making one too
         return shared, digest
     with contextlib.suppress(OSError):

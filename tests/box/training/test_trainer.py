@@ -249,7 +249,7 @@ def list_model_copies():
 
 
 @pytest.mark.parametrize("is_served", [True, False])
-def test_base_takes_no_memory_if_it_is_served_and_else_one_copy(
+def test_base_takes_one_copy_that_no_server_maps(
     tmp_path, monkeypatch, trainer, channel, job, is_served
 ):
     monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", tmp_path)
@@ -262,9 +262,9 @@ def test_base_takes_no_memory_if_it_is_served_and_else_one_copy(
             append_labels(tmp_path)
             job = msgspec.structs.replace(job, key=RoundKey(version, version), base=base)
             trainer.accept_job(job, 0.0)
-            assert len(list_model_copies() - other_copies) == (0 if is_served else 1)
+            assert len(list_model_copies() - other_copies) == 1
             assert collect_record(trainer, channel, [0, 100])
-            assert len(list_model_copies() - other_copies) == (0 if is_served else 1)
+            assert len(list_model_copies() - other_copies) == 1
 
 
 def test_pruned_base_makes_the_trainer_wait(trainer, job):

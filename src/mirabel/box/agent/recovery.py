@@ -43,7 +43,7 @@ def recover_update(
     keeps_weight = is_starved and is_enabled and not is_drifted
     if snapshot is None and not keeps_weight:
         return None
-    reader = VerifiedModelReader(model, memoryview(bytearray(8)).cast("q"), locks_memory=False)
+    reader = VerifiedModelReader(model, memoryview(bytearray(8)).cast("q"), is_server=False)
     base = snapshot.header.base if snapshot else job.base
     model, weights = reader.read_model(get_model_path(config.data_dir, base))
     header, parameters = snapshot or _create_empty_snapshot(model, job)

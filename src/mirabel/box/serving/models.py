@@ -78,7 +78,7 @@ class ModelLoader:
         self._model = model
         self._shared_state = shared_state
         self._reader = VerifiedModelReader(
-            model, shared_state.server_read_failure_count, locks_memory=True
+            model, shared_state.server_read_failure_count, is_server=True
         )
         self._backbone: Future[Backbone] | None = None
         self.has_backbone = False  # set by the first `poll_model` after it is built

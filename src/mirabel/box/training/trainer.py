@@ -51,7 +51,7 @@ class Trainer:
     ) -> None:
         self._data_dir = data_dir
         self._reader = VerifiedModelReader(
-            model, shared_state.trainer_read_failure_count, locks_memory=False
+            model, shared_state.trainer_read_failure_count, is_server=False
         )
         self._device = device
         self._channel = channel
