@@ -93,6 +93,8 @@ On seeds 4 to 6, before and after:
 | --- | --- | --- |
 | Surge and drift | 45.5, 42.1 | 28.9, 26.4 |
 | The same on links of 250 kbit/s up and 1 Mbit/s down | 46.3, 44.9 | 29.6, 27.6 |
+| A surge of 450 requests/s, which overloads the box | 66.3, 65.1 | 56.8, 55.8 |
+| Three drifted boxes of four | 47.2, 44.9 | 33.7, 31.2 |
 | A drift with no surge | 59.1, 58.8 | 46.9, 44.7; one seed was 0.1 worse |
 
 **The cost** is six commits in those 240 s in place of three. Each takes 95 kB of a drifted box's downlink, as much of its uplink if it is invited, and an install on every box.
