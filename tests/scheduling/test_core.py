@@ -406,7 +406,13 @@ def simulate_crowding(rates_per_s, wait_s, end_s=6, target_latency_ms=90, is_que
 
 @pytest.mark.parametrize(
     ("rates_per_s", "wait_s", "target_latency_ms", "refused_fraction"),
-    [(SURGE, 0.01, 90, 1), (SURGE, 0.003, 90, 0), ((20,), 0.003, 90, 1), (SURGE, 0.01, None, 0)],
+    [
+        (SURGE, 0.01, 90, 1),
+        (SURGE, 0.003, 90, 1),
+        (SURGE, 0.0023, 90, 0),
+        ((20,), 0.0023, 90, 1),
+        (SURGE, 0.01, None, 0),
+    ],
 )
 def test_crowded_host_sheds_quiet_boxes_first_and_recovers_within_a_second(
     rates_per_s, wait_s, target_latency_ms, refused_fraction

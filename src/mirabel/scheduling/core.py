@@ -67,6 +67,9 @@ _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
 # A box with a latency target reads its first request at once for this long after a short timeout.
 _TIMEOUT_MEMORY_S = 60.0
 _DELAYED_READ_RATE_MIN = 2.0  # rows per second; a box with fewer gains nothing by a delay
+# A full box sheds at a wait this much longer. With 1.0, real-time servers left normal threads under
+# 5% of a core, for which the kernel stops them for 50 ms: journal/thousand-boxes.md.
+_BUSY_CROWDING_FRACTION = 0.3
 _TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
 
 
@@ -536,7 +539,8 @@ class ServingCore(Generic[R]):
     def _record_lateness(self, delay_s: float, now_s: float) -> None:
         # A busy box gets more answers from the CPU time of a batch, so it sheds later.
         crowding = self.host.record_lateness(delay_s, now_s)
-        self._is_shedding, self._is_timed = crowding > 1 + min(1.0, self.utilization), False
+        limit = 1 + _BUSY_CROWDING_FRACTION * min(1.0, self.utilization)
+        self._is_shedding, self._is_timed = crowding > limit, False
 
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch, or else the probe."""
