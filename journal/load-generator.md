@@ -147,6 +147,28 @@ With 250 boxes on eight cores that gave 29 µs for 39, beside other changes, and
 No compiled loop was built. The kernel's 12 µs and about 6 for scoring would remain, so it should save about 11 µs, or 4% of 32 cores at
 105,000 requests/s. A compiler or a JIT that pip installs would be a large dependency of every bus.
 
+## The generator sustained a collapse
+
+**Problem.** Beyond a host's peak, nothing was answered or refused for 20 s or more, even after the load had fallen. With 1,000 boxes that happened in all three runs of
+`host_overload`, and the generator then had up to 88% of the machine.
+
+**Cause.** Once a box was later than its pool of connections covers, about 220 ms, each request opened a connection, and its timeout closed it. That at least doubles the generator's cost,
+at a priority above the servers', so they stayed late. A profile also had 12% in `dictiter_iternextitem`: expiry took a dictionary's first item for each request, and that skips every deleted entry.
+
+These are single runs on six shared EPYC vCPUs. The last two had 170 boxes and `--steal 0.25`, and went from 34,000 to 51,000 requests/s for 10 s, where even refusing all needs more than the cores.
+
+| Rule | Lost | Seconds until the earlier goodput |
+| --- | --- | --- |
+| A connection for every request (188 boxes, 20 s of overload, no `--steal`) | 1,646,000 of 2.7 million | Over 14 |
+| Linear expiry; 1,000 new connections a second and shard to boxes with overdue replies | 311,000 of 1.0 million | 9 |
+| **Also none for 1 s to a box that has replied late** | 34,000 of 1.0 million | Under 1 |
+
+The budget alone let the pools grow until the queue was as long as the timeout, which closed them again. A bounded pool bounds the queue. A request that finds no connection waits, and still counts against the box.
+We did not bound every pool, since a paused box sends no late reply, and should still resume to thousands of abandoned connections.
+
+**No gain in cost.** Of 45 µs a request, sending takes 25 (17 in the kernel), reading 12 (6), scoring 5 and the schedule 1.4. Keeping a request's state in its connection, a list for the dictionary of descriptors,
+cached refusals and Reno for BBR together gave 43.1 for 43.5. A C loop would leave about 33 by these figures. It was again not built: the Python client would have to stay beside it.
+
 ## Choices that protect the measurement
 
 - **No pipelining.** It would save connections, but a refusal would wait behind an earlier answer,

@@ -89,6 +89,45 @@ None was lost. With `--steal 0.25` at 25,200 requests/s, three runs refused 39%,
 withheld up to 6%, it collapsed to 9,100/s with 18% late and 24,000 lost, and recovered only when the load fell. A refusal still takes about 27 µs of a server and 24 of the generator, so at that rate
 refusing everything needs two thirds of the cores.
 
+[The collapse was the generator's](load-generator.md#the-generator-sustained-a-collapse), and [the late requests mostly the kernel's](thousand-boxes.md#beyond-the-peak).
+
+## The third attempt: the weights' layout, and refusals
+
+Builds ran at the same time on six shared EPYC (Zen 4) vCPUs, as alternate boxes of 100 to 120, while the hypervisor withheld 1 to 40%. Samples of the Python stack, with half of the boxes surging at 151 µs a request:
+
+| Part | Share |
+| --- | --- |
+| Matrix products | 24% |
+| The rest of the forward pass, and choosing the classes | 12% |
+| `send`; `recvmsg`; sleeping and polling | 10%; 6%; 8% |
+| The scheduling core, the meter and the engine | About 13% |
+| Matching, replies, counters, frames and labels, with no function above 4% | The rest |
+
+| Change, by itself | Before | After |
+| --- | --- | --- |
+| **Contiguous panels of 32 columns, in a second shared copy;** two runs | 191; 188 | 179; 177 |
+| **A shedding box refuses in a loop of its own,** per refusal | 59.6 | 54.9 |
+| Prefetching the wake-up's 2,200 cache lines of code and objects with one `numpy.take`; four runs | 175; 199; 240; 175 | 169; 200; 235; 178 |
+| Prefetching one line of each of their 460 pages | The first three | 167; 200; 234 |
+
+The panels give the same bits. They gained 1.5% on a Xeon, but Zen reads a panel with its matrix's stride slowly. A load takes 3 ms more, and a host 2 MB for each model. A pass with cold caches, in µs:
+
+| Rows | 2 | 12 | 18 | 30 |
+| --- | --- | --- | --- | --- |
+| Strided panels (before) | 371 | 593 | 653 | 843 |
+| Contiguous, 64 columns; above 19 rows OpenBLAS packs them again | 267 | 371 | 454 | 888 |
+| **Contiguous, 32 columns** | 270 | 414 | 474 | 611 |
+
+In another run, blocks of 49 to 196 matrix rows were slower than strided panels, and a huge page saved 30 to 40 µs with contiguous ones only. Shared memory gets no huge pages on these hosts.
+
+A late wake-up also cost more for each request: each one recorded the stall again, with two reads of `/proc`, and asked `TCP_INFO` for a FIN. Both now happen once or not at all. That was not timed by itself.
+
+**A wrong guess: that a cold wake-up waits mostly for its data.** The [prefetch](alternatives/prefetch_objects.py) took 90 µs, against 7 with warm caches, and saved little more than that, of about 1,000.
+Half of it was page walks. So the rest is on the side of instructions, or in objects that it missed; the guest has no hardware counters to tell.
+
+**What stands in the way.** The products, the other NumPy calls and the system calls are 60% of a server, and the remainder has no function above 4%. TCP sends about four segments for each request, since a reply
+comes after the 40 ms of a delayed acknowledgement. A refusal still takes 25 µs in the kernel, and the generator 40, so refusing everything at 302,000 requests/s would take about 28 of 30 cores.
+
 ## The first attempt: a shorter path
 
 | Change | Before | After |
