@@ -47,6 +47,9 @@ def create_untrusted_requests():
         "repeated_label_id": encode_request(
             LABELS_PATH, b'{"labels":%b}' % repeat_element(b'{"id":"answered","label":0}')
         ),
+        "repeated_valid_label": encode_request(
+            LABELS_PATH, b'{"labels":%b}' % repeat_element(b'{"id":"answered","label":[0,0]}')
+        ),
         "gzip_many_labels": encode_request(LABELS_PATH, gzip.compress(labels), _GZIP),
         "nested_label": encode_request(
             LABELS_PATH, b'{"labels":[{"id":"answered","label":%b}]}' % nested

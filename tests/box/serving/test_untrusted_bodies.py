@@ -149,6 +149,7 @@ def test_server_with_little_memory_answers_every_expensive_body(tmp_path):
             "many_labels",
             "many_label_ids",
             "repeated_label_id",
+            "repeated_valid_label",
             "gzip_many_labels",
             "nested_label",
         }

@@ -4,7 +4,6 @@ import functools
 import reprlib
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import NamedTuple
 
 import msgspec
 
@@ -56,10 +55,12 @@ class _Label(msgspec.Struct, gc=False):
         return hash_id(self.id) if self.token is None else hash_token(self.token.encode())
 
 
-class _Match(NamedTuple):
+class _Match(msgspec.Struct, gc=False):
     answer: _Answer | LabelWrite
     request_id: str  # empty if the label named a token
-    labels: list[list[int]]  # of each of the body's entries for `answer`
+    labels: list[int]  # of the body's first entry for `answer`
+    entry_count: int = 0
+    is_ambiguous: bool = False  # another entry has other labels
 
 
 class _LabelsRequest(msgspec.Struct, gc=False):
@@ -165,6 +166,16 @@ class LabelEndpoint:
         body = yield from decompress_body(head, body)
         yield predict_scan_duration(len(body))
         entries = decode_json(_REQUEST_DECODER, body, "labels").labels
+        try:
+            return (yield from self._apply_entries(entries, reply))
+        except HttpError:
+            while entries:  # freeing 2 MB of entries in one step would take 5 ms
+                del entries[-_LOOKUP_COUNT:]
+                yield 0.0
+            raise
+
+    def _apply_entries(self, entries: list[_Label], reply: LabelReply) -> Steps[LabelReply]:
+        """Remove each of `entries` as it is checked."""
         counts, tasks = reply.counts, self._get_tasks()
         has_model = bool(self._shared_state.get_serving_version())
         task_indices = {task.name: index for index, task in tasks.items()}
@@ -221,18 +232,20 @@ class LabelEndpoint:
                     raise
                 key = (_get_token_hash(answer), task_index)
                 request_id = entry.id if entry.token is None else ""
-                matches.setdefault(key, _Match(answer, request_id, [])).labels.append(labels)
-        for key, (answer, request_id, (labels, *repeats)) in matches.items():
+                item = matches.setdefault(key, _Match(answer, request_id, labels))
+                item.entry_count += 1
+                item.is_ambiguous |= labels != item.labels
+        for key, item in matches.items():
             yield 0.0
-            if any(other != labels for other in repeats):
-                counts["ambiguous"] += 1 + len(repeats)
+            if item.is_ambiguous:
+                counts["ambiguous"] += item.entry_count
                 continue
-            write = yield from self._apply_label(key, request_id, answer, labels)
+            write = yield from self._apply_label(key, item.request_id, item.answer, item.labels)
             if isinstance(write, str):
-                counts[write] += 1 + len(repeats)
+                counts[write] += item.entry_count
                 continue
-            writes = reply.writes if write.labels == labels else reply.conflicting_writes
-            writes.append((write, 1 + len(repeats)))
+            writes = reply.writes if write.labels == item.labels else reply.conflicting_writes
+            writes.append((write, item.entry_count))
             reply.waiting_writes.append(write)
         return reply
 
