@@ -1,10 +1,138 @@
 # The whole fleet: 6,000 real boxes
 
-**The question for 0.5.0**, which one machine cannot answer, since 1,000 real boxes fill 32 cores. How few machines hold 6,000? With real agents behind
+**The question**, which one machine cannot answer, since 1,000 real boxes fill 32 cores. How few machines hold 6,000? With real agents behind
 lossy links, does every round commit within 5 s, also when the leader loses power during the uploads? Is any request late outside a stall of its
 server's own core? What breaks first when more boxes surge?
 
-One run of d4db94e. [The run](#the-run) has the method and the figures.
+## Method
+
+Boxes and their load share AMD EPYC virtual machines with 8 vCPUs, and each of three replicas has one to itself, with its default gateways. All links
+to and between replicas have TLS, a 60 ms round trip and 1% loss. They are tunnels with packets of up to 60 kB, which use the machines' own cores.
+No machine was chosen or replaced for its speed, and the speeds differ by a factor of two. The scenario is `stadium_exit`, cut to 585 s: on each machine,
+three boxes in ten surge and drift from 30 s to 570 s.
+
+```sh
+mirabel init --boxes 6000 --boxes-per-machine 1000 --device metered --frozen --second-record-dir DIR \
+    --policy dpp,serving.target_latency_ms=90 ...     # then etcd.election_timeout_ms = 700, over ten round trips
+mirabel box CONFIG... 2> boxes.log                    # on each machine, all at once and with no model
+python benchmarks/late_requests.py record PART --box-urls urls.txt --first-box N &
+```
+
+[`load` and `merge`](../docs/scenarios.md#several-machines) play and check the traffic. In a *power cut*, the leader's machine first loses its links, so that no peer gets a reset.
+Within a second it loses its processes and unsynced writes, and it returns after 40 s. A commit's delay runs from the round's end to the closer's `round_decided`, which follows the swap.
+Receipts are compared both ways: each is in its manifest, and each listed box logged one.
+
+**A late request's cause.** A process of the highest priority on each core wakes every 5 ms and records its delays, and the kernel's trace of migrations gives each server's core at any time.
+A request is *sent late* if its box replied within 150 ms of the send. Otherwise its *own core stalled* if that core's stalls, while the server was assigned to it, cover both the excess and 10 ms.
+The monitor sees nothing while it sleeps, so it counts about half of a series of short stalls.
+
+## Results
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Commit | fada1f16 | 6d116ed5 |
+| Machines with boxes | 30 | 40 |
+| vCPU-seconds withheld from them | 8,441 (6.0%) | 8,665 (4.6%) |
+| Requests, at up to 558,000/s | 305.5 million | 305.4 million |
+| Median; slowest 1% | 78; 122 ms | 77; 121 ms |
+| Refused | 2.8% | 1.2% |
+| **Late** | **312,115** | **217,225** |
+| ... sent late | 128,106 | 146,382 |
+| ... in a stall of the server's own core | 166,444 | 68,611 |
+| ... **neither** | **17,565** | **2,232** |
+| **Lost**: no reply 1 s after the deadline | **229** | **7,470** |
+| Not sent, since a late box had no idle connection | 0 | 3,740 |
+| Commits without a fault, s | 3.1, 1.2, 1.2, 1.5 | 3.8, 1.3, 1.1, 1.3 |
+| Commits after a power cut, 7 and 4.5 s before the end | 2.2, **5.4** | 3.5, 4.7 |
+| Receipts, all checked | 3,244 | 3,381 |
+| P2 to P5 | Held | Held |
+
+**The commit of 5.4 s.** Three of 602 uploads had just begun toward the dead leader, and took up to 5.2 s to move to another replica. The round waited for them. Such an upload now moves within 2 s.
+
+## A starved trainer blocked servers
+
+**Symptom.** In run 2, on one machine of 40 and with nothing withheld, 7 servers stopped for 1.2 s at version 2, and 33 for up to 13 s at version 3. Their supervisors restarted 23,
+and 7,470 requests were lost. The servers' CPU time tripled meanwhile. Both versions repeated the stable model's bytes, since only a variant had changed.
+
+**Wrong guesses.** A lock in the box's shared memory (it has none), page migration (the counter did not move), and the new shared panels (only servers map them).
+
+**Cause.** `mirabel rollback 1` every 5 s reproduced it, and the kernel's stacks showed over 120 threads in `mmap_region` and `unlink_file_vma`, 78 of them trainers. All processes of a host mapped one sealed copy
+of each model, and every `mmap` and `munmap` of a file queues on that file's lock. A trainer runs at idle priority, so its turn waited for an idle core. The servers behind it
+held their own address spaces' locks, and their real-time threads used the idle time, apparently spinning. Requests thus waited on training, which the statistical check of P5 did not show.
+It probably also explains [the 443 hung servers of 0.4.0](bug-page-migration-stalls-boxes.md).
+
+**Fix.** Trainers and agents make their own copy of a version, which costs a trainer 2 MB with the reference model. Base weights stay shared, since a server maps them only once.
+A second copy that all trainers share would have kept the queue among them, and in front of an agent that recovers a starved trainer's step.
+
+| 2,400 boxes on the same 16 machines, 44 versions in 220 s | Servers restarted as hung | Machines with one | Lost | Not sent for lack of a connection | Late | Withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6d116ed5 | 664 | 9 | 953,992 | 1,054,992 | 387,015 | 5.8% |
+| With the fix, and two other commits | 0 | 0 | 137 | 6,669 | 630,033 | 6.6% |
+
+In the second run, one machine had 54% of its time withheld, and 98% of these requests. In the first, `merge` reported `accepted_update_dropped` for 11 updates that got 202 around the first rollback. That rule assumes that a round ends with
+1.5 s of notice, which a command does not give. None of them had a receipt.
+
+## Why requests are late
+
+Each row sums the 5 s intervals of a machine's surge in which the hypervisor withheld that share of its time. Run 2's first two rows include the hang's late requests.
+
+| Withheld | Run 1, 200 boxes: intervals | Refused | Late, per million | Run 2, 150 boxes: intervals | Refused | Late, per million |
+| --- | --- | --- | --- | --- | --- | --- |
+| Under 1% | 1,381 | 0.18% | 78 | 2,022 | 0.18% | 26 |
+| 1-5% | 954 | 0.18% | 107 | 1,271 | 0.18% | 89 |
+| 5-10% | 293 | 0.24% | 94 | 378 | 0.24% | 72 |
+| 10-20% | 296 | 0.97% | 365 | 336 | 0.72% | 274 |
+| 20-40% | 246 | 16% | 3,754 | 265 | 7.4% | 1,349 |
+| Over 40% | 70 | 61% | 29,529 | 48 | 50% | 51,678 |
+
+**Nine in ten come from the tenth of the time in which over 20% was withheld.** Servers and generators need 42% of a quiet machine with 200 boxes, and more of a contended one. They then fill what is left, and servers
+queue for a core. Refusing helps little, since reading a request is most of its cost. Two thirds of the replies that a box sent late were refusals. Run 2 had a newer request path and generator, so the columns do not compare sizes alone.
+
+**Quiet machines stall too.** On at least seven, all eight vCPUs nearly stopped for about 100 ms every 120 s, with no time counted as withheld. That made up to 1,000 requests late each time.
+Each machine had its own phase, which a new fleet on it kept, so the product is not the cause. I first blamed the kernel's server for starved normal tasks, whose 50 ms matched each machine's longest stall;
+that stall was the monitor's own allocation of its trace buffer, before the traffic.
+
+**Rejected: a larger margin, or a lower target.** Every fourth box of each machine had one setting, for 240 s on run 1's machines, with 9.4% withheld. Each row has 27 million requests of surging boxes.
+
+| `target_latency_ms`, `safety_margin_ms` | Late | Refused | Server's µs a request |
+| --- | --- | --- | --- |
+| 90, 20 | 72,298 | 3.2% | 122 |
+| 90, 50 | 70,719 | 3.5% | 127 |
+| 60, 20 | 58,132 | 3.2% | 136 |
+| 60, 50 | 57,635 | 3.3% | 136 |
+
+A margin cannot help a refusal that waits for a core. The lower target's gain is overstated, since its neighbours paid for its CPU time too. That run had 299,193 late and 1,097 lost in all, and its three rounds committed within 2.7 s.
+
+**Rejected: choosing machines.** A probe of 10 s found 20-40% withheld on five machines. Two of them then lost 18-19% over the run, and the three others 2-4%, while one that had passed lost 17%.
+
+**What stands in the way** is cores that nobody else uses. A bus has them, and these machines do not.
+
+## Past the limit
+
+On run 1's machines, ever more boxes surged, for 35 s each. The shares of CPU time are means of all 30 machines, of which 3 to 9% was withheld.
+
+| Surging | Offered/s | On time/s | Late | Servers | Generators | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30% | 556,000 | 536,000 | 7,104 | 34% | 12% | 31% |
+| 40% | 701,000 | 685,000 | 18,662 | 40% | 14% | 26% |
+| 50% | 846,000 | 824,000 | 44,230 | 44% | 15% | 23% |
+| 60% | 991,000 | 976,000 | 17,322 | 49% | 17% | 18% |
+| 80% | 1,281,000 | 1,230,000 | 55,954 | 57% | 21% | 6% |
+
+**Rounds break before serving does.** In the last step the agents, which run below the servers, starved on the fullest machines. The round waited for their announced updates and **committed after 15.4 s**, with 598; 11 more missed it.
+The two earlier rounds took 4.0 and 1.5 s. One request was lost, P2 to P4 held, and within 2 s of the overload's end the boxes answered 98.6% on time again. The replicas stayed mostly idle throughout.
+
+## Other findings
+
+- **`merge` took a 202 for a receipt**, as it had been in 0.4.0. It now reads the verdict that a box logs, and checks a 202 by its own rule.
+- **The rehearsal** had 1,238 boxes on six machines, 150 to 250 on each. Two lost 31% and 47% of their time, so 1.3 million of 20.6 million requests were late, and their agents delayed the commit after a power cut to 14.0 s.
+  The generator there fell 9 s behind, so `load` now starts twice the processes. With nothing withheld, 250 boxes left about 40% idle: 24 dedicated machines should hold the fleet.
+- **One drift took several variants.** In round 5 of runs 1 and 2, 15 and 14 of the drifted boxes forked from their variant into three and two more. The 4,200 other boxes raised 230 false alarms in run 1, which founded nothing.
+- **A cold start** downloads 12 GB, and 99% of the boxes served after 17 and 22 s. Hundreds repeated their first request, and one download in run 1 took 44 s for no known reason.
+
+## Release 0.3.0
+
+One run of d4db94e, on 48 machines. [The run](#the-run) has the method and the figures.
 
 | Goal | Result |
 | --- | --- |
@@ -13,7 +141,7 @@ One run of d4db94e. [The run](#the-run) has the method and the figures.
 | No rebooted box refuses for lack of a coordinator | Met |
 | Every round with a majority commits within 5 s | **Missed in all six:** 5.6-20.7 s. Release 0.2.0 had 1.6 and 3.7 s to its manifest, and 10.3 s with two replicas |
 
-## What went wrong in the product
+### What went wrong in the product
 
 **Round 1.** An alarm shortened it to 12 s. A quiet box skips a short round, but it measured a round from
 the end of the previous one, and had seen none. So 4,200 quiet boxes uploaded at once, the grace ran for
@@ -32,48 +160,48 @@ that machine. In round 3 etcd also lost its leader for 4 s. We did not profile t
 **The start.** The election timeout was the default of 500 ms, under the ten round trips that the manual asks for,
 and etcd shared each replica's link with 4 GB of downloads.
 
-## What went wrong in the run
+### What went wrong in the run
 
 The schedule of faults slipped. The power cut came 93 s before a round's end instead of 25 s, so it interrupted
 no upload. The third replica was started 143 s after the traffic ended, and the checker waits 60 s for it. `merge`
 therefore reports P2 as broken, by `not_recovered` alone. That replica was ready 10 s after its start, on the
 others' version. The boxes' logs were copied before round 6 ended, so about 3,400 of its receipts are unchecked.
 
-## Late requests
+### Late requests
 
 [Every one is listed](whole-fleet-late-requests.csv.xz), by `benchmarks/late_requests.py`. The machines were
 34-52% busy, and the hypervisor withheld 35-1,469 s from each in 540 s. The worst machine had 123,110 of
 the late requests, and six had none. The generator sent 42,205 after their deadline, so the check of the load failed too.
 
-The rule for `host_stall` is generous: any one vCPU of the machine stalled for as long as the request was late,
+The rule for `host_stall` was generous: any one vCPU of the machine stalled for as long as the request was late,
 and for at least 10 ms. It does not show that the request's process was on that vCPU. In 165,057 requests
 the stall was 50 ms or more. Of the 217 unexplained, 204 came within a second after such a stall.
 
-## The rehearsal
+### The rehearsal
 
 1,000 boxes on eight machines were ready in 8 s. Of 54.8 million requests 4,229 were late, 4,218 of them in a stall. The first
 round committed after 5.3 s, and the six others after 2.8-3.1 s.
 
-## Against Flower
+### Against Flower
 
 The goal was 2.5 times Flower's speed with TLS. In three alternating rounds on 10 Xeon vCPUs, Flower took 10.8, 9.8 and 10.2 s,
 0.2.0 took 5.5, 5.0 and 5.3 s, and the workers took 6.7, 5.4 and 5.5 s, for 1.6 times the CPU time of 0.2.0 and three times
 its memory. So they gain nothing on three cores a replica. One round on 12 vCPUs took 5.0 s against Flower's 10.9.
 
-## 12,000 emulated boxes
+### 12,000 emulated boxes
 
 `full_fleet --boxes 12000 --tls --compressed --workers 4`, with 12 Xeon vCPUs for two replicas and 8 for the generator,
 counted 9,208 and committed after 72 s; the goal was all, in 5 s. The busier replica's own process used 185 s of CPU time in
 about 200 s. Every report, and the verification and summing of every update, still pass through it. That is the next bottleneck.
 
-## The soak
+### The soak
 
 It ran on 8e34b1b, with two workers set in the fleet's plan, since the variable did not exist yet. The boxes were flat.
 A replica's descriptors rose in steps, from 574 to about 900, and its memory with them. We suspect the pools of connections
 between the workers, the replica and its peers: a burst enlarges them, and aiohttp reuses the oldest connection first, so that
 none stays idle long enough to expire. The largest burst would then bound them. That is not confirmed.
 
-## The run
+### The run
 
 One run, of a release before [gateways](../docs/gateways.md) and cohorts. Each of 48 AMD EPYC machines with 8 vCPUs ran 125 metered boxes and their load, and each replica had such a machine
 to itself. All links, also those between replicas, had TLS, a 60 ms round trip and 1% loss. They were tunnels with packets of
@@ -111,7 +239,7 @@ In rounds 2 to 5, every update that a box sent was counted. Within 12 s of each 
 P2 as broken, by `not_recovered` alone: the third replica was started 143 s after the traffic, and the checker waits 60 s.
 P5 was not exercised.
 
-`benchmarks/late_requests.py` lists [every late request](whole-fleet-late-requests.csv.xz). One machine had 71% of them.
+The script of that time listed [every late request](whole-fleet-late-requests.csv.xz). One machine had 71% of them.
 
 | Cause | Late requests |
 | --- | --- |
@@ -119,7 +247,7 @@ P5 was not exercised.
 | Otherwise, the generator sent it that much too late | 10,002 |
 | Neither | 217 |
 
-## The emulated runs of that time
+### The emulated runs of that time
 
 Commands are `python -m benchmarks.rounds.NAME`. Real replicas share one machine and one disk, and a generator on other
 cores runs the boxes' own client over loopback. Each round's manifest is checked against the receipts, and its model against
