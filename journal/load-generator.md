@@ -149,7 +149,7 @@ No compiled loop was built. The kernel's 12 µs and about 6 for scoring would re
 
 ## The generator sustained a collapse
 
-**Problem.** Beyond a host's peak, nothing was answered or refused for 20 s or more, even after the load had fallen. With 1,000 boxes that happened in all three runs of
+**Problem.** Beyond a host's peak, almost nothing was answered or refused for 20 s or more, even after the load had fallen. With 1,000 boxes that happened in all three runs of
 `host_overload`, and the generator then had up to 88% of the machine.
 
 **Cause.** Once a box was later than its pool of connections covers, about 220 ms, each request opened a connection, and its timeout closed it. That at least doubles the generator's cost,

@@ -89,7 +89,7 @@ None was lost. With `--steal 0.25` at 25,200 requests/s, three runs refused 39%,
 withheld up to 6%, it collapsed to 9,100/s with 18% late and 24,000 lost, and recovered only when the load fell. A refusal still takes about 27 µs of a server and 24 of the generator, so at that rate
 refusing everything needs two thirds of the cores.
 
-[The collapse was the generator's](load-generator.md#the-generator-sustained-a-collapse), and [the late requests mostly the kernel's](thousand-boxes.md#beyond-the-peak).
+[The collapse was the generator's](load-generator.md#the-generator-sustained-a-collapse), and [many late requests the kernel's](thousand-boxes.md#beyond-the-peak).
 
 ## The third attempt: the weights' layout, and refusals
 
@@ -119,6 +119,7 @@ The panels give the same bits. They gained 1.5% on a Xeon, but Zen reads a panel
 | **Contiguous, 32 columns** | 270 | 414 | 474 | 611 |
 
 In another run, blocks of 49 to 196 matrix rows were slower than strided panels, and a huge page saved 30 to 40 µs with contiguous ones only. Shared memory gets no huge pages on these hosts.
+With OpenBLAS's AVX2 kernels, no panels beat the whole matrices (661 µs for 12 rows, against 709 to 893), so CPUs without AVX-512 gain nothing.
 
 A late wake-up also cost more for each request: each one recorded the stall again, with two reads of `/proc`, and asked `TCP_INFO` for a FIN. Both now happen once or not at all. That was not timed by itself.
 
@@ -126,7 +127,7 @@ A late wake-up also cost more for each request: each one recorded the stall agai
 Half of it was page walks. So the rest is on the side of instructions, or in objects that it missed; the guest has no hardware counters to tell.
 
 **What stands in the way.** The products, the other NumPy calls and the system calls are 60% of a server, and the remainder has no function above 4%. TCP sends about four segments for each request, since a reply
-comes after the 40 ms of a delayed acknowledgement. A refusal still takes 25 µs in the kernel, and the generator 40, so refusing everything at 302,000 requests/s would take about 28 of 30 cores.
+comes after the 40 ms of a delayed acknowledgement. Half of a refusal and half of the generator are in the kernel. With 1,000 boxes, refusing everything at 302,000 requests/s would take about 22 of 30 cores.
 
 ## The first attempt: a shorter path
 

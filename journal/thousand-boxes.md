@@ -3,6 +3,57 @@
 **Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
 [The manual](../docs/performance.md#1000-boxes) has the command. This entry has every series, the latest first.
 
+## Beyond the peak
+
+**The target was 95% of the peak's goodput at 1.5 times the load, with under 0.3% late and none lost. It is missed.** 1,000 real boxes ran on 32 EPYC vCPUs without AVX-512,
+as `dense_host.py --scenario benchmarks/serving/host_overload.toml --pause-trainers`, in this order. 29ba8857 has [bounded connections](load-generator.md#the-generator-sustained-a-collapse), the cheaper refusal and the warm-up.
+
+| Commit | vCPU-seconds withheld | On time/s of 201,000 | Of 302,000 | Late there | Lost, of 14.3 million | Recovery |
+| --- | --- | --- | --- | --- | --- | --- |
+| 29ba8857, first in its virtual machine | 172 | 15,000 | 231 | 39% | 2.6 million | 8 s |
+| 1e345d41 | 14 | 103,000 | 607 | 1.3% | 9.9 million | None in 20 s |
+| 29ba8857 | 1 | 142,000 | 70,000 | 1.4% | 1,117 | 1 s |
+| 1e345d41 | 1 | 174,000 | 2,700 | 7.9% | 8.1 million | Over 14 s |
+| 29ba8857 | 1 | 162,000 | 89,000 | 1.0% | 618 | Under 1 s |
+| 1e345d41 | 2 | 162,000 | 391 | 1.6% | 9.2 million | Over 14 s |
+
+The goodput at 201,000 did not improve. **What stands in the way:** each offered request takes the generator 36 µs, and a refusal takes a server about 37 (derived), of the 99 that 30 cores have at 302,000/s.
+An answer takes about 110, so under a third can be answered. Where the hypervisor or first page faults take a quarter, even refusing everything does not fit, and requests are late or lost until that ends.
+
+### The kernel's 50 ms
+
+With nothing withheld, those runs had about 1,200 stalls of a core, mostly of 50 ms, and two thirds of the late requests overlapped one. The kernel gives that time to normal threads that got under 5% of a core,
+and a real-time thread that wakes there stays there. A busy box shed only at nearly twice the wait of a quiet one, and the servers then filled the cores. It now sheds at up to 1.3 times.
+
+| Host | Factor | vCPU time withheld | Stalls over 20 ms | Late | On time/s at the first rate; at 1.5 times that |
+| --- | --- | --- | --- | --- | --- |
+| 160 boxes, six cores, 32,000/s | 2 | 0.1-0.8% | 24 | 0.50% | 29,900; 20,600 |
+| | **1.3** | 0.1-2.0% | 1 | 0.01% | 27,400; 17,600 |
+| 1,000 boxes, 201,000/s | **1.3**, first in its virtual machine | 637 s | 2,291 | 15%, and 69% lost | 120; 6 |
+| | 2 | 382 s | 1,089 | 3.5%, and 0.3% lost | 60,000; 17,000 |
+| | **1.3** | 84 s | 547 | 3.2%, and 1.4% lost | 96,000; 21,000 |
+| | 2 | 7 s | 1,115 | 2.2%, and 0.1% lost | 129,000; 64,000 |
+| | **1.3** | 50 s | 558 | 0.8%, and 0.06% lost | 103,000; 31,000 |
+| | 2 | 35 s | 955 | 4.5%, and 1.6% lost | 104,000; 27,000 |
+
+The large runs had a drift, and 10 s of the usual surge first, in which both factors refused about 0.1% unless 5% was withheld. Most of their late requests came at 302,000/s, where the factor made no clear difference.
+At 201,000/s, apart from its first 10 s and the first two runs, 730 and 960 were late with 1.3, and 4,700 and 11,200 with 2. We chose fewer late requests over up to 15% of the goodput, since P1 allows a refusal.
+
+### P5 on a full host
+
+One run of `peak_rate` had failed the check of P5, and its details were not kept. None of these twelve failed or passed it. Their comparison of busy and idle trainers found from 44 points fewer to 66 points more unserved requests.
+Refusals idle the metered device, whose idle time goes to the trainer, and a trainer runs when the host has time, so each follows the other's cause. That is the probable reason for the failure.
+Pausing trainers at random, which is free of that, moved the latency of 29ba8857 by -0.8 to +0.3 ms, with errors of 0.3 to 0.4. Its refusals were too noisy for a verdict.
+
+**On a full host the processes that learn do delay requests,** through the stalls above, which that check cannot see. With 150 boxes on six cores and the factor 2, stopping every agent and trainer took the stalls from 47 and 43 to 6 and 2,
+and the late requests from 5,802 and 5,321 to 198 and 826. The agents had used over ten times the trainers' CPU time.
+
+### The first second
+
+A server with a latency target now answers four requests in a private copy of its path before it is ready. Page faults in its first second fell from 190 to 45, with both builds in one run. With memory that was touched before, that saves only 3% of that second's CPU time.
+Two runs were the first in their virtual machines. One had 38 late requests in its first 10 s, against the 826 to 1,394 below, with 2.8% withheld. The other had 6,757 and refused 95%, with 12% withheld and most of the CPU time
+outside the fleet's measured processes. Requests through the real listener were rejected on paper, since they would count as demand and as a camera.
+
 ## Floods, and memory that was never touched
 
 The manual has the series of 8899f03d against 0.4.0, and the six floods of 4a46f38b. These single floods, with the leader killed, came before them.
@@ -22,7 +73,7 @@ A replica on loopback had one process, which takes 50 to 100 uploads a second.
 **A virtual machine's first run is slower,** probably since the host backs each page at its first touch. Agents took 72 to 83 µs per answer before the round's end
 in a first run, and 29 to 32 in the second. Their profile was mostly lines that fill a new array. Encoding a late trainer's step in place, quantising in blocks and storing the update without
 a copy took 5,113 page faults to 1,803, and 27 ms to 22, for the same bytes. The next first run committed in 4.0 s; other changes came with it.
-The first second of each first run had 826 to 1,394 late requests. A server's first request takes about 140 page faults and 2.8 ms, against 1.3. A request to itself at boot should move that cost, and is not built.
+The first second of each first run had 826 to 1,394 late requests. A server's first request takes about 140 page faults and 2.8 ms, against 1.3.
 
 **The interpreter matters.** This Python 3.11 has no profile-guided optimization. In second runs, servers took 160 µs with it and 16% of the CPU was idle; with 3.13, 134 µs and 31% (different commits). 0.4.0 would gain too.
 
