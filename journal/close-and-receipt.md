@@ -68,7 +68,38 @@ The last three rows include spool writes with half as many system calls, which w
 The price is paid if the closer dies late in a flood: its successor fetches a third of the updates. With a kill 0.7 s before the end, the commit came after 3.7 s, against 4.2 s before.
 At first both survivors fetched each other's updates. Now only the one that will close does: with a kill at the end, on an overloaded host, 6.6 and 6.5 s against 7.7 and 11.2 s.
 On an idle machine, 1,000 boxes then took 7.1 s with TLS and 6.0 s without, against Flower's 9.0 s: 1.27 and 1.5 times as fast, at 41 and 30 CPU seconds. That misses the target of three, and 0.4.0's 1.9.
-Two copies, a download and their TLS cost about 18 ms by the roofline, so three times Flower, on ten cores, needs a path with almost no Python in it. Larger TLS buffers would save under a tenth, at a cost in memory for every connection.
+Larger TLS buffers would save under a tenth, at a cost in memory for every connection.
+
+### Where a flood's time goes
+
+`python -m benchmarks.rounds.flood --tls --server-cores 0-9 --client-cores 10-15`, with 1,000 emulated boxes on idle EPYC guests. The hypervisor withheld under 1 s in each series of rounds.
+By `benchmarks.rounds.roofline`, an update needs 7.7 to 9.6 CPU ms: TLS 3.0, sockets 2.1 to 2.6, the spool 1.2 to 2.7, hashing 1.0 and summing 0.4. **The limit is therefore 0.8 to 1.0 s**, and a round takes over five times that.
+
+| Code, each row with those above it | Rounds | Round, s | 50%, 90% and the last upload, s | Then to the commit, s | Downloads, s | Servers' CPU s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 6 | 5.7 to 6.6 | 2.9, 4.4, 4.5 to 5.1 | 0.4 to 0.5 | 0.9 to 1.1 | 36 to 41 |
+| Bodies bypass aiohttp's parser; fewer system calls; aiofastnet in the generator | 2 | 6.8 to 7.0 | 3.6, 5.4, 5.5 to 5.7 | 0.4 to 0.5 | 0.8 to 0.9 | 40 to 41 |
+| Threads add to separate partial sums | 2 | 5.3 to 6.1 | 2.6, 4.1, 4.1 to 4.7 | 0.5 to 0.6 | 0.8 to 0.9 | 35 to 39 |
+| Sums in batches of four; heartbeats are refreshed once every announced update is held | 4 | **5.1 to 5.4** | 2.5, 3.9, 3.9 to 4.2 | 0.3 | 0.9 | 35 to 37 |
+
+Each row had another machine, and the last three started the flood at a fixed time, so differences of under a second prove little. The second row shows no gain at this size. On a busy host with 600 boxes, the bypass alone
+took the gateways from 21 and 25 CPU s to 18 and 22. The refresh alone took the wait before the close from about 0.25 s to under 0.05.
+
+There is no long tail: the last tenth takes 0.2 s. Up to the 90% the servers keep 7.1 of 10 cores busy, the generators' busiest process 0.2, and the busiest gateway's event loop 0.5.
+We first blamed the gateways' copies, which a profile on saturated cores put first. A sample of every task's `await` on the idle machine showed the queue elsewhere: 130 of the 160 updates in flight waited for the closer's running sum.
+
+**What stands in the way is the closer's own process**, which verifies and sums all 1,000. The queue is now 67 copies before its verification and 34 before its sums, while it runs at 1.05 cores, with its event loop at 0.43.
+Its threads sleep 14 times for each update, so we believe that handing over the GIL is the limit. These changed a round by less than its noise:
+
+| Trial | Round, s |
+| --- | --- |
+| Three threads for each kind of file in a gateway, and four for each kind of verification | 5.2 to 5.4, against 5.1 to 5.4 |
+| A GIL switch interval of 0.5 ms | 5.8 and 5.3, against 6.0 and 5.3. With one lock on the sums, 6.2 against 6.8 |
+| Two copies from 12 MB in flight, instead of 48 | 6.0 against 6.1 |
+| 400 MB for updates in flight, instead of 128 | 8.2 against 6.2, with 59 CPU s |
+
+The next step would verify and sum in the gateways' processes, which have no model today. Even with all ten cores busy, the uploads' 31 CPU s would leave a round of about 4.3 s, so three times Flower also needs half of the CPU time to go.
+In a profile, the interpreter has 41% of it, the kernel 28% and the ciphers 10%.
 
 ### A flood of real boxes
 
@@ -163,6 +194,7 @@ At 100 kbit/s, with 20% loss, or with either direction cut, the delay was at mos
 With 6,000 real boxes and a leader cut off 4 s before the end, a commit took 5.4 s. Three of 602 uploads had begun toward the dead machine, and moved only after 5.2 s.
 The rule above ignores a silence of over 2 s, but the kernel counts it from the last acknowledgement, so a pooled connection's idle time was included. And a probe of 2 s, begun after 1 s, outlasted an attempt that had failed to connect.
 With packets dropped on loopback, an upload is now accepted elsewhere after 1.0 s on a pooled connection and 2.0 s on a new one, against 3.3 and 3.0 s.
+Two such cuts with 6,000 real boxes then committed after 3.5 and 4.7 s. In the second, the wait took 2.1 s, the close of four models 1.7 and their replication 0.8.
 
 ## The stress scenarios of 0.4.0
 
@@ -176,6 +208,8 @@ We ran them on this design, with real processes in network namespaces. One fault
 | 15% or 20% loss | 36 of 36 | 0.3 | 22.4 |
 | Round trips of 400 to 900 ms | 54 of 54 | 1.1 | 20.9 |
 | Five one-way cuts | 90 of 90 | 0.4 | 7.4 |
+
+A flood of 1,000 from one emulating process counted every update on 32 idle cores, 1.2 s after the end, 5.1 s with the leader killed and 6.2 s with it paused. With that process and all servers on four busy cores, the kill left 707 counted.
 
 ## Testing
 

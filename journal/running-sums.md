@@ -47,6 +47,9 @@ is the median of coefficient over score. That needs no least squares, no batch o
 tasks, and a mismatch is still a residual that is read from disk. The flood's figures before and after
 are in [receipt-register.md](receipt-register.md).
 
+**One lock was a flood's bottleneck**, once the closer summed every update. Threads now add to separate partial sums, of which at most about eight are
+spare, and [take updates in batches](close-and-receipt.md#where-a-floods-time-goes).
+
 **Limits.** The benchmark's updates have equal norms, so none is clipped; a real round reads its
 clipped updates. The sums of a replica that crashes are lost, and its share is read from its peers'
 disks.
