@@ -83,10 +83,10 @@ By `benchmarks.rounds.roofline`, an update needs 7.7 to 9.6 CPU ms: TLS 3.0, soc
 | Sums in batches of four; heartbeats are refreshed once every announced update is held | 4 | **5.1 to 5.4** | 2.5, 3.9, 3.9 to 4.2 | 0.3 | 0.9 | 35 to 37 |
 
 Each row had another machine, and the last three started the flood at a fixed time, so differences of under a second prove little. The second row shows no gain at this size. On a busy host with 600 boxes, the bypass alone
-took the gateways from 21 and 25 CPU s to 18 and 22. The refresh alone took the wait before the close from about 0.25 s to under 0.05.
+took the gateways from 24 and 29 CPU s to 21 and 25. The refresh alone took the wait before the close from about 0.25 s to under 0.05.
 
 There is no long tail: the last tenth takes 0.2 s. Up to the 90% the servers keep 7.1 of 10 cores busy, the generators' busiest process 0.2, and the busiest gateway's event loop 0.5.
-We first blamed the gateways' copies, which a profile on saturated cores put first. A sample of every task's `await` on the idle machine showed the queue elsewhere: 130 of the 160 updates in flight waited for the closer's running sum.
+We first blamed the gateways' copies, which a profile on saturated cores put first. A sample of every task's `await` on the idle machine showed the queue elsewhere: 130 updates waited for the closer's running sum.
 
 **What stands in the way is the closer's own process**, which verifies and sums all 1,000. The queue is now 67 copies before its verification and 34 before its sums, while it runs at 1.05 cores, with its event loop at 0.43.
 Its threads sleep 14 times for each update, so we believe that handing over the GIL is the limit. These changed a round by less than its noise:
@@ -98,7 +98,7 @@ Its threads sleep 14 times for each update, so we believe that handing over the 
 | Two copies from 12 MB in flight, instead of 48 | 6.0 against 6.1 |
 | 400 MB for updates in flight, instead of 128 | 8.2 against 6.2, with 59 CPU s |
 
-The next step would verify and sum in the gateways' processes, which have no model today. Even with all ten cores busy, the uploads' 31 CPU s would leave a round of about 4.3 s, so three times Flower also needs half of the CPU time to go.
+The next step would verify and sum in the gateways' processes, which have no model today. Even with all ten cores busy, the uploads' 29 CPU s would leave a round of about 4.1 s, so three times Flower also needs half of the CPU time to go.
 In a profile, the interpreter has 41% of it, the kernel 28% and the ciphers 10%.
 
 ### A flood of real boxes
