@@ -30,7 +30,7 @@ The monitor sees nothing while it sleeps, so it counts about half of a series of
 
 | | Run 1 | Run 2 |
 | --- | --- | --- |
-| Commit | fada1f16 | 6d116ed5 |
+| Commit | 1624a672, with more generator processes | 6d116ed5 |
 | Machines with boxes | 30 | 40 |
 | vCPU-seconds withheld from them | 8,441 (6.0%) | 8,665 (4.6%) |
 | Requests, at up to 558,000/s | 305.5 million | 305.4 million |
