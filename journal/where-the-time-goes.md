@@ -22,7 +22,7 @@ one in the phase where it lost the most time. Otherwise the cause is the largest
   So it is the limit for *this* first model, and falls if boxes train less. It omits the time to apply a delta, a few ms of a bus's own core.
 - **Start-up** is the longer of the measured CPU time on all cores and the downloads, plus four round trips.
 
-## First table: 6,000 real boxes, fada1f16
+## First table: 6,000 real boxes, 1624a672
 
 Thirty EPYC machines with 8 vCPUs each ran 200 metered boxes and their load, and three more ran a replica each. Links had TLS, a 60 ms round trip and 1% loss.
 In `stadium_exit`, 1,800 boxes surge and drift from second 30. The hypervisor withheld 6% of the CPU time. It is one run.
