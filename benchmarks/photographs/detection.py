@@ -15,7 +15,6 @@ import json
 import struct
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
@@ -26,11 +25,14 @@ import numpy as np
 from pycocotools.coco import COCO
 from pycocotools.cocoeval import COCOeval
 
+from benchmarks.photographs.blind_drifts import BLIND_FRAME_DRIFTS
+from benchmarks.photographs.fleets import run_local_fleet
+from benchmarks.photographs.further_drifts import FURTHER_DRIFTS
 from mirabel.harness.data.frame_files import CAMERA_SIZE, create_coco_document, encode_jpeg
-from mirabel.harness.data.photograph_drifts import apply_photograph_drift
+from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_photograph_drift
 from mirabel.harness.data.sources import MosaicSource, Part, draw_part
 from mirabel.harness.load.messages import describe_label
-from mirabel.learning.datasets.datasets import align_labels, write_dataset
+from mirabel.learning.datasets.datasets import align_labels
 from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.base_weights import create_spec
 from mirabel.learning.model.detections import decode_boxes
@@ -157,8 +159,7 @@ async def send_traffic(session, urls, tasks, files, labels, arguments):
     return dict(statuses)
 
 
-async def measure_fleet(directory, tasks, frames, arguments):
-    urls = [box["url"] for box in json.loads((directory / "cluster.json").read_text())["boxes"]]
+async def measure_fleet(directory, urls, tasks, frames, arguments):
     async with aiohttp.ClientSession() as session:
         print("clean, served:", await score_served(session, urls, tasks, *frames["clean"]))
         print("traffic:", await send_traffic(session, urls, tasks, *frames["traffic"], arguments))
@@ -178,6 +179,7 @@ def main():
     parser.add_argument("--round-period", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
+    PHOTOGRAPH_DRIFTS.update(FURTHER_DRIFTS | BLIND_FRAME_DRIFTS)
     content = arguments.model_file.read_bytes()
     spec = msgspec.structs.replace(create_spec(decode_description(content)), factory=FACTORY)
     source = MosaicSource(arguments.photographs, spec.input_shape[0], arguments.seed, True)
@@ -194,38 +196,10 @@ def main():
         for name in ("clean", "drifted"):
             result = score_offline(model, model.deserialize(content), *frames[name])
             print(f"{name}, offline in float32:", result, flush=True)
-    with tempfile.TemporaryDirectory() as name:
-        directory, gate_file = Path(name) / "fleet", Path(name) / "gate.npz"
-        write_dataset(
-            gate_file, spec, draw_data(source, spec.tasks, Part.VALIDATION, GATE_FRAME_COUNT)
-        )
-        options = {
-            "data-dir": directory,
-            "boxes": arguments.boxes,
-            "coordinators": 1,
-            "device": "native",
-            "cores-per-box": 1,
-            "round-period": arguments.round_period,
-            "model": FACTORY,
-            "weights": arguments.model_file,
-            "validation": gate_file,
-        }
-        command = [
-            sys.executable,
-            "-m",
-            "mirabel",
-            "up",
-            *(f"--{k}={v}" for k, v in options.items()),
-        ]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as fleet:
-            try:
-                for _ in range(600):
-                    if (directory / "cluster.json").exists() or fleet.poll() is not None:
-                        break
-                    time.sleep(1)
-                asyncio.run(measure_fleet(directory, spec.tasks, frames, arguments))
-            finally:
-                fleet.terminate()
+    gate = draw_data(source, spec.tasks, Part.VALIDATION, GATE_FRAME_COUNT)
+    settings = (arguments.model_file, arguments.boxes, arguments.round_period)
+    with run_local_fleet(spec, gate, *settings) as (directory, urls):
+        asyncio.run(measure_fleet(directory, urls, spec.tasks, frames, arguments))
 
 
 if __name__ == "__main__":

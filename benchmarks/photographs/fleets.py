@@ -1,6 +1,7 @@
 """Start the fleets that are compared, each box on its own cores."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -17,6 +18,7 @@ import tomli_w
 from benchmarks.photographs.ordinary_settings import SETTINGS_VARIABLE, Settings
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.files import write_atomically
+from mirabel.learning.datasets.datasets import write_dataset
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 START_TIMEOUT_S = 240
@@ -110,6 +112,38 @@ def run_mirabel(setup, checkout, init_options):
             urls.append(f"http://127.0.0.1:{port}")
         processes.wait_until(lambda: all(map(is_ready, urls)))
         yield urls, lambda _start_time: ["--config", fleet / "operator" / "config.toml"]
+
+
+@contextlib.contextmanager
+def run_local_fleet(spec, gate, model_file, box_count, round_period_s):
+    """Run `mirabel up` with native boxes of one core. Yield its directory and the boxes' URLs."""
+    with tempfile.TemporaryDirectory() as name:
+        directory, gate_file = Path(name) / "fleet", Path(name) / "gate.npz"
+        write_dataset(gate_file, spec, gate)
+        options = {
+            "data-dir": directory,
+            "boxes": box_count,
+            "coordinators": 1,
+            "device": "native",
+            "cores-per-box": 1,
+            "round-period": round_period_s,
+            "model": spec.factory,
+            "weights": model_file,
+            "validation": gate_file,
+        }
+        arguments = [f"--{key}={value}" for key, value in options.items()]
+        command = [sys.executable, "-m", "mirabel", "up", *arguments]
+        cluster_file, deadline_s = directory / "cluster.json", time.monotonic() + START_TIMEOUT_S
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as fleet:
+            try:
+                while not cluster_file.exists():
+                    if fleet.poll() is not None or time.monotonic() > deadline_s:
+                        raise RuntimeError(f"{command} did not start the fleet")
+                    time.sleep(0.2)
+                boxes = json.loads(cluster_file.read_text())["boxes"]
+                yield directory, [box["url"] for box in boxes]
+            finally:
+                fleet.terminate()
 
 
 @contextlib.contextmanager

@@ -170,17 +170,25 @@ def run_case(case):
     print(json.dumps(figures), flush=True)
 
 
+def write_anchored_model(model, path):
+    gate = draw_part(SOURCE, Part.VALIDATION, 1000)
+    weights, _ = certify_model(model, model.deserialize(ARGUMENTS.weights.read_bytes()))
+    weights, _ = choose_precision(model, weights, gate, "int8")
+    anchored, weights, _ = anchor_model(model, weights, gate, POLICY.training)
+    path.write_bytes(anchored.serialize(weights))
+
+
 def load_anchored_model():
     """The result is kept beside the weights, since INT8 and the anchors take a minute."""
     model = mirabel.load_model(
         msgspec.structs.replace(SOURCE.spec, factory="resnet18:create_backbone")
     )
     if not (path := ARGUMENTS.weights.with_suffix(".anchored")).exists():
-        gate = draw_part(SOURCE, Part.VALIDATION, 1000)
-        weights, _ = certify_model(model, model.deserialize(ARGUMENTS.weights.read_bytes()))
-        weights, _ = choose_precision(model, weights, gate, "int8")
-        anchored, weights, _ = anchor_model(model, weights, gate, POLICY.training)
-        path.write_bytes(anchored.serialize(weights))
+        # Workers deadlock if they are forked from a process that has started OpenMP's threads.
+        context = multiprocessing.get_context("fork")
+        process = context.Process(target=write_anchored_model, args=(model, path))
+        process.start()
+        process.join()
     model = model.read_architecture(content := path.read_bytes())
     return model, model.deserialize(content)
 
