@@ -99,6 +99,11 @@ The 24 with fifteen families:
 | denoising | 43.9 | 26.9 | 21.5 | 16.9 |
 | **Mean** | 55.5 | 27.2 | **23.6** | 18.3 |
 
+## A version 1 of two epochs
+
+On an AMD EPYC virtual machine with no matrix unit for bfloat16, a training frame took 21 ms of a core, so six epochs would have taken 75 minutes on four. Later experiments there use `--epochs 2`, which took 25.
+That model errs on about 18% of undrifted frames and 37.1% on the eight blind drifts, against 11.8% and 28.1% for six epochs (other seeds). So the eighteen families need the six, and its figures compare only with each other.
+
 ## In `fit`
 
 `fit` cannot know what a label means, and a task may be the colour of a signal, or whether it is night. A list of safe tasks would be a guess, and an option would

@@ -87,6 +87,26 @@ with different onsets). The likely cause is that a surging box has compute for f
 
 FedAvg of all weights at a rate of 0.0001 gains a further 0.9 from the same labels on the blind drifts. It uploads 11 million values, and changes every bus's model.
 
+## A round of few steps
+
+An [overloaded box](refusal-budget.md#an-overloaded-box) has compute for a few steps a round. On real boxes at 450 frames/s, the commit after the alignment took a tilt from 45% wrong
+to 49%. Offline, three boxes with 200 labelled frames each continued an aligned variant. Version 1 had [two epochs](augmentation.md#a-version-1-of-two-epochs), and the test 1,500 frames in INT8, one run each.
+The rules were chosen on night, moiré, infrared, tilt and deep night, and then run once on the eight blind drifts with a new seed.
+
+| Wrong, % | Five drifts: 3 steps | 8 | 24 | Eight blind: 3 steps | 8 | 100, on 67 frames |
+| --- | --- | --- | --- | --- | --- | --- |
+| The aligned variant | 31.4 | | | 31.1 | | |
+| Batch statistics | 35.0 | 31.9 | 30.8 | 31.3 | 30.9 | |
+| **The update times the root of steps / 32** | 30.6 | 30.0 | 30.3 | 29.9 | 28.7 | |
+| A fit | 37.4 | 35.7 | 32.8 | | 30.2 | 28.5 |
+| **Its rate rises over 16 steps** | 31.2 | 30.2 | 28.9 | | 29.0 | 28.5 |
+
+Adam's first steps move every value by the whole rate, whatever the noise of its gradient. With frozen statistics nothing undoes that, and a fit took deep night from 36% to 56%; with the warm-up it reaches 30%.
+A few steps with batch statistics also replace a careful alignment by the moments of a few batches. One setting of each rule was tried. A variant's founders still send their whole update, since the stable model's statistics are far worse.
+The shorter update lost in 3 of the 16 blind cases, by at most 1.1 points, and the warm-up in 4 of 16, by at most 0.7.
+
+With the warm-up, a fit is as good as a stream's training in these short rounds. So the rule for streams may no longer be needed; that was not run on real boxes.
+
 ## Not built: a fleet-wide verdict
 
 Pooled label counts could compare a variant with the stable model. But alignment's worst loss was 2.4 points. If the two models differ on 15% of the labels, a paired test

@@ -149,3 +149,32 @@ def test_only_a_stream_of_labels_replaces_a_variants_statistics_early(
     base = fleet.model.flatten_parameters(fleet.base.weights[1])
     delta = decode_update(fleet.model, learner.build_update())[1]
     assert np.linalg.norm(snapshot - base - delta) < 0.2 * np.linalg.norm(delta)
+
+
+def compute_update(fleet, focus, frame_count, step_count):
+    learner, variant = fleet.learners[0], max(fleet.base.weights)
+    learner.start_round(fleet.base.weights[variant], fleet.base.version, variant)
+    learner.set_focus(focus)
+    learner.add_examples(list_examples(create_frames(frame_count, 1, has_fog=True)), 1.0)
+    for _ in range(step_count):
+        learner.run_step(learner.plan_step(1.0))
+    return decode_update(fleet.model, learner.build_update())[1]
+
+
+@pytest.mark.parametrize(("frame_count", "step_count"), [(200, 4), (400, 1)], ids=["fit", "stream"])
+def test_few_steps_change_a_variant_little(frame_count, step_count):
+    """Adam's first steps have their full length, although their direction is mostly noise."""
+    short, long = (
+        np.linalg.norm(compute_update(create_fleet(3), ON_VARIANT, frame_count, count))
+        for count in (step_count, 32)
+    )
+    assert 0 < short < 0.2 * long
+
+
+def test_one_step_gives_a_new_variant_its_whole_statistics():
+    means = []
+    for step_count in (1, 32):
+        fleet = Fleet(1)
+        update = compute_update(fleet, ALARM, 400, step_count)
+        means.append(fleet.model.view_parameters(update)[scales.RUNNING_MEAN])
+    assert np.linalg.norm(means[0]) > 0.8 * np.linalg.norm(means[1])

@@ -1,5 +1,6 @@
 """Local training on one box. The caller owns the clock and charges each step's units."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -43,6 +44,8 @@ _STATISTICS_FRAME_COUNT_MIN = 384
 _STREAM_FRAME_COUNT_MIN, _STREAM_WINDOW_S = 64, 15.0
 # With no alignment, so few help only a model that errs this often; the alarm may be false.
 _STATISTICS_ERROR_RATE_MIN = 0.4
+# The statistics and scales of fewer steps are worse than a variant's own, so they count in part.
+_WHOLE_UPDATE_STEP_COUNT = 32
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
 
 # An update has steps of one kind: "fit" for few labels, "pooled" for fewer, "alignment" for none.
@@ -362,9 +365,9 @@ class LocalLearner:
         is_correct &= not state.is_pooled
         is_zero = (is_correct or step_count == 0) and state.estimate is None
         parameters = state.trajectory.vector[: 0 if is_zero else None]
-        if state.is_fit:
+        if not is_zero and (fraction := self._compute_update_fraction(state, record)) < 1:
             base = self._model.flatten_parameters(state.trajectory.base_weights)
-            parameters = base + (parameters - base) * compute_fit_fraction(sum(example_counts))
+            parameters = base + (parameters - base) * fraction
         return Progress(record, self.labels.compute_used_labels(label_count), parameters)
 
     def build_update(self) -> bytes | None:
@@ -377,9 +380,16 @@ class LocalLearner:
         delta = None
         if len(progress.parameters) and self._round is not None:
             delta = self._round.trajectory.compute_delta(self._optimizer.finish_update)
-            if self._round.is_fit:
-                delta *= compute_fit_fraction(sum(progress.record.example_counts))
+            delta *= self._compute_update_fraction(self._round, progress.record)
         return encode_delta(self._model, self._policy, progress.record, delta)
+
+    def _compute_update_fraction(self, state: _Round, record: TrainingRecord) -> float:
+        """Return the fraction of the round's change that its update holds."""
+        if state.is_fit:
+            return compute_fit_fraction(sum(record.example_counts))
+        if state.has_batch_statistics and not self._prefers_alignment():
+            return math.sqrt(min(record.step_count / _WHOLE_UPDATE_STEP_COUNT, 1))
+        return 1.0
 
     def _restart_steps(self, state: _Round) -> None:
         self._optimizer.start_round()

@@ -15,6 +15,7 @@ from mirabel.learning.training.operations import OperationCounter
 _MOMENTUM_MIN = 0.1
 _DETECTION_RATE_FRACTION = 0.25  # at the other heads' rate, the steps' noise blurs the boxes
 _FROZEN_RATE_FRACTION = 0.5  # without batch statistics, nothing undoes a shift of all frames
+_FROZEN_WARMUP_STEP_COUNT = 16  # Adam's first steps move every value at once, which is such a shift
 
 
 class ScaleOptimizer:
@@ -38,7 +39,8 @@ class ScaleOptimizer:
             return
         self._step_count += 1
         decay = 1 / (1 + self._step_count / self._settings.scales.half_rate_step_count)
-        decay *= 1 if scales.RUNNING_MEAN in values else _FROZEN_RATE_FRACTION
+        if scales.RUNNING_MEAN not in values:
+            decay *= _FROZEN_RATE_FRACTION * min(self._step_count / _FROZEN_WARMUP_STEP_COUNT, 1)
         for name, gradient in values.items():
             tensor = weights[name]
             if limit := scales.STATISTIC_LIMITS.get(name):
