@@ -10,6 +10,12 @@ docs/promises.md. Only its PyTorch model imports `mirabel`. The last section has
 | P1 | An answer or a refusal within 150 ms; nothing dropped, outside the box's own kill or pause | `late`, `lost` |
 | P1 | The answer names the version that it used | `uncommitted_version`, `wrong_output` |
 | box-api.md | `timeout` shortens the deadline; a pinned version is honoured or gets 404; `id` is echoed; a malformed request fails alone; labels are accepted | `late`, `pinned_version_ignored`, `wrong_id`, `unexpected_status`, `labels_not_accepted` |
+| labelling.md | A label reaches the frame of its token or UUID and no other, and is stored once however often it is posted | `wrong_frame`, `stored_twice`, `accepted_twice`, `accepted_by_another_box`, `accepted_but_not_stored` |
+| box.md | Only a counted update that trained on a label uses it up; any other that leaves the box is logged as dropped | `labels lost`, `labels counted_twice` |
+| scheduling.md, models.md | A box with a worker for each core gives the same answers, in INT8 and from PNG too | The rules of P1 and P3 |
+| gateways.md | A gateway may be killed, paused or cut off at any time. It names no old version and passes on no private model | `not_recovered`, the rules of P3, P4 and privacy |
+| promises.md | A partition costs time only, and a majority keeps committing | `not_recovered`, the rules of P2 to P4 |
+| CHANGELOG.md | What 0.4.0 stored opens; boxes serve through the upgrade; those of 0.4.0 keep serving, training and getting versions | Every rule, over one record of both releases |
 | box.md | SIGTERM answers what was admitted; a running box serves through any coordinator outage | `lost`, `stopped_serving` |
 | P2 | A commit is on a majority and survives; versions only rise | `not_on_majority`, `round_lost`, `export_differs`, `manifests_differ`, `broken_chain`, `version_decreased`, `version_reused` |
 | replicas.md | A minority of old or empty disks, or a restart of everything, needs no operator | `not_recovered` |
@@ -28,10 +34,9 @@ docs/promises.md. Only its PyTorch model imports `mirabel`. The last section has
 | coordinator.md | A dead or hung worker is replaced; no receipt depends on one; workers die with their replica | `not_recovered`, the rules of P2 and P4 |
 | variants.md | A split counts each update once, in a copy of the variant that it trained, and discloses no small step | `weights_differ_from_manifest`, `receipt_dropped`, `private_model_disclosed` |
 
-Not covered: power loss (a kill keeps the page cache), partitions (a hung peer stands in for one), slow
-links, throttles, clock steps, full disks, TLS on a box's own port, mixed versions, an etcd member that
-needs a snapshot, witnesses, `gate-data`, new tasks or classes, `_all` requests, encoded images,
-adaptation, the refusal allowance, covered lenses, and fleets of more than four boxes.
+Not covered: power loss (a kill keeps the page cache), slow links, throttles, clock steps, full disks, an etcd member that
+needs a snapshot, witnesses, `gate-data`, staged rollouts, joins, new tasks or classes, `_all` requests, named cameras, JPEG,
+gRPC, detection, adaptation, the refusal allowance, covered lenses, cohorts, and fleets of more than four boxes.
 
 ## Design
 
@@ -528,3 +533,65 @@ After two fixes, four of its stages were repeated, and had one such reply.
 the others had 1 and 3 replies that no stall explains, of up to 159 ms. Seed 9313 (`scales-int8`) passed two of three, and had 11 in the third.
 After [one more fix](bug-runtime-threads-spin.md), five runs of single INT8 stages passed. In one further run of each command,
 9313 passed, and 9311 failed stage `3` with one such reply: 97 ms against a timeout of 83.
+
+## Release 0.5.0: partitions, gateways, labels and an upgrade
+
+The author of this section wrote none of the product.
+
+**The problem.** The check could only pause a node, which unlike a partition stops its timers too. Its boxes had one
+worker and no TLS, its gateways shared their replica's fate, and it only asked whether a label was accepted.
+
+**Partitions.** Four stages now start from `mirabel init`, with a network namespace for each node.
+
+| Way to cut a link | Why, or why not |
+| --- | --- |
+| A TCP proxy for each link | Not built. etcd's members learn each other's addresses, and a proxy's kernel acknowledges what it drops |
+| A blackhole route | Not built. The sender gets an error at once, which is the easy case |
+| `tc netem` | The machine's kernel lacks it, so slow links stay uncovered |
+| A static neighbour entry with an unused MAC address | Chosen. The loss is silent, one-way and for one pair of nodes |
+
+**Labels.** No interface shows which frame a label got, so the check follows each box's label log and stored update with a
+reader of its own. A stored row must equal a posted one in its pixels, task, label, version and variant. A fifth of the
+requests share one id. For each disk of a box, the stored labels must not exceed those that counted updates claim, those that
+still wait in the log, and those logged as dropped. An update must not claim more than it newly uses up. In the first `labels`
+run that balanced exactly on all four boxes, apart from 80 labels that counted again after a restore had undone their round.
+
+The check trusts an update's claim of how many labels it trained on. A metered box in a surge trains on few: 126 of 19,733 in
+one stage. So the `labels` stage has native boxes and a small log, and 19,415 of its 68,861 were counted.
+
+**Findings.**
+
+1. **An agent that started one version behind crashed in a loop** while labels of drifted frames arrived, and so never got
+   the new version. Its selector had the new reference for inputs, but no detectors until that version was installed. One box
+   was stuck for two minutes, with 42 crashes in the stage. On a link of 1.6 Mbit/s a booted box crashed 9 times in 35 s and
+   stayed on version 1; with no commit before its boot, it never crashed. My first guess, a start during an outage, gave no
+   crash. Fixed in 38890206.
+2. **A box that returns with an old disk counts labels again**: 105 of 60 accepted ones, against at most 60 with its disk kept.
+   Which labels are used is known only to that disk. Each update still counts once, so P4 holds. The rules above judge each
+   disk by itself, and so allow this.
+3. A gateway process once logged aiohttp's `readany() called while another coroutine is already waiting`. No rule was broken.
+
+**Rules that were wrong, and what replaced them.**
+
+| The rule | Its false report | Now |
+| --- | --- | --- |
+| `private_model_disclosed` | One box's update of zeros changed a public variant, whose other heads were refitted on the gate's data | The check reads the update. Zeros make no contributor, which is stricter for a step of three, and with only zeros the backbone must keep its bytes |
+| `weights_differ_from_manifest` | A merge of three private variants was quantised in steps of 0.0137, and an unused marker was off by 0.0054 | A new merged variant may be off by half of its measured step, up to 0.01. A counted marker is at least 0.027, and other models keep the limit of 0.004 |
+| `round_lost` | `versions --json` adds an empty `absent_counts` to a manifest of 0.4.0 | That field is compared as empty |
+| `collapse` | The check's own surge ended in the middle of a window | That window is not judged, like the last |
+
+With TLS, a request's time starts after its handshake. Of the 54 rules, 31 had a planted violation; now each has, and a test
+keeps that so. The check also mistook the status that a cut-off replica gives an unverified credential for a whole one.
+
+**Trials**, on six cores of a busy 32-vCPU machine, while the last fixes landed.
+
+| Stage, seed | Result |
+| --- | --- |
+| `tls`, 1, before the additions | Passed, with 235 replies late within a stall |
+| `partitions`, 4 and 5 (twice); `upgrade`, 6 (twice) | Ended by faults of the check. The last two shared the six cores, and a command then took up to 36 s. They showed finding 1 |
+| `upgrade`, 6 | **One window at 68% of the peak**: a box of 0.4.0 in the load's first 2 s, amid stalls of the client. 62 late within a stall |
+| `cores`, 7 | Passed. 30 late within a stall |
+| `labels`, 8 | Passed with the corrected rule for merges. 3 late within a stall |
+| `partitions`, 8 | **One answer took 38.9 ms against a timeout of 37.5**, with no stall of 3 ms or more. 158 late within a stall. 54 of 54 planted violations |
+| `control`, 9 | Broke the required rules |
+| `scales-int8`, 9 | **One 504 after 171 ms**, with 20 ms in the run queue. 136 late within a stall |
