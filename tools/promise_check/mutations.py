@@ -66,7 +66,7 @@ def perturb_output(history: History) -> None:
 
 
 def name_unknown_variant(history: History) -> None:
-    find_answer(history, 6).variant = 5
+    find_answer(history, 6).variant = 99
 
 
 def lower_answer_version(history: History) -> None:
