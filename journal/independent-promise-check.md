@@ -578,6 +578,7 @@ one stage. So the `labels` stage has native boxes and a small log, and 19,415 of
 | `private_model_disclosed` | One box's update of zeros changed a public variant, whose other heads were refitted on the gate's data | The check reads the update. Zeros make no contributor, which is stricter for a step of three, and with only zeros the backbone must keep its bytes |
 | `weights_differ_from_manifest` | A merge of three private variants was quantised in steps of 0.0137, and an unused marker was off by 0.0054 | A new merged variant may be off by half of its measured step, up to 0.01. A counted marker is at least 0.027, and other models keep the limit of 0.004 |
 | `round_lost` | `versions --json` adds an empty `absent_counts` to a manifest of 0.4.0 | That field is compared as empty |
+| `labels counted_twice` | After two log segments were deleted, new labels reused the positions that the stored update had counted | An update that was on a disk at its start counts only labels that were there too |
 | `collapse` | The check's own surge ended in the middle of a window | That window is not judged, like the last |
 
 With TLS, a request's time starts after its handshake. Of the 54 rules, 31 had a planted violation; now each has, and a test
@@ -595,3 +596,4 @@ keeps that so. The check also mistook the status that a cut-off replica gives an
 | `partitions`, 8 | **One answer took 38.9 ms against a timeout of 37.5**, with no stall of 3 ms or more. 158 late within a stall. 54 of 54 planted violations |
 | `control`, 9 | Broke the required rules |
 | `scales-int8`, 9 | **One 504 after 171 ms**, with 20 ms in the run queue. 136 late within a stall |
+| `no-record`, 9 | Passed with the corrected rule for deleted segments. 5 late within a stall. One planted violation named variant 5, which now can exist, and went unreported; it names 99 |

@@ -97,6 +97,7 @@ class BoxDisk(Struct):
     segment_numbers: list[int] = []  # of the log, at the end
     dropped_count: int = 0  # as the box has logged
     is_current: bool = True
+    inherited_digest: str | None = None  # of the update that was there at its start
 
 
 class Stall(Struct):

@@ -133,11 +133,10 @@ def check_label_use(history: History, exports: dict[int, Export], result: Result
             if rounds[update.digest] in lost_rounds:
                 continue
             is_new = find_used(update.after, positions) & ~find_used(update.before, positions)
-            new_count = (is_new & ~is_counted).sum()
-            # An inherited update may count labels that were evicted or damaged before.
-            if new_count < update.label_count and not (
-                index >= len(model.BOX_IDS) and update.digest == disk.updates[0].digest
-            ):
+            if update.digest == disk.inherited_digest:
+                # It may count labels that were since damaged, and later ones reuse their positions.
+                is_new[disk.inherited_count :] = False
+            elif (new_count := (is_new & ~is_counted).sum()) < update.label_count:
                 description = f"{text}: round {update.round} counts {update.label_count}"
                 result.add_violation("labels counted_twice", f"{description}, {new_count} new")
             is_counted |= is_new

@@ -71,6 +71,7 @@ class LabelObserver:
         self._history.box_disks.append(self.disk)
         self.read_files()
         self.disk.inherited_count = len(self.disk.labels)
+        self.disk.inherited_digest = next((item.digest for item in self.disk.updates), None)
 
     async def watch_files(self) -> None:
         while True:
