@@ -167,6 +167,24 @@ With the wider augmentation, wrapped colours lost 1.5 points and infrared in one
 | **0.4; 0.1** | +0.9 | +1.0 | | -3.1 |
 | 0.35; 0.15 | +0.7 | +0.8 | -1.6 | |
 
+## No harm on real boxes
+
+The harmless cases above had forced an alarm offline. `benchmarks/photographs/no_harm.py` sends them to four real boxes in turn, with rounds of 20 s and a [version 1 of two epochs](augmentation.md#a-version-1-of-two-epochs).
+The figures are points of error over version 1 on the same frames, from one run on five cores that other work overloaded.
+
+| Phase | Frames | Loss | Answered by a variant |
+| --- | --- | --- | --- |
+| Ordinary, with 5% labels of which a tenth are wrong | 4,800 | -0.3 | None |
+| Four crowds; then ordinary | 960 each; 480 | -2.3, -2.2, -0.9, +0.2; +0.4 | None |
+| Parked; then ordinary | 1,440; 480 | -0.1; -0.3 | None |
+| Half of the lenses covered; then ordinary | 1,440; 960 | 0.0; -0.3 | None |
+| `blind_night_gain` at 100 frames/s, with no label | 15,738 | -3.1 | Half |
+| A clean camera on those boxes | 1,913 | -0.1 | None |
+| The 40 s after the drift; that clean camera | 1,920 each | +0.2; -0.3 | 54 frames; none |
+
+The differences with no variant are the stable model's five steps on the first phase's labels. One box served a variant of its own after 9 s, and the other three the shared one only after 23 s, probably because their trainers
+had too little of the cores. In the drift, 269 requests were not answered; the script does not record why.
+
 ## What is left
 
 On eight drifts written blind, alignment gains 3.5 points over the augmented model, and stays 5.8 behind 6,000 labels. Inversion gains nothing.

@@ -113,3 +113,34 @@ Three earlier pairs gave 11%. In a batch of eight, the head and its suppression 
 | `benchmarks/photographs/detection_surge.toml`, one box of two cores | 0 of 29,996 | 0.4% |
 | Two boxes of one core, which is above their capacity here | 0 of 59,808 | 14.6%; one second fell to 166 answers, which fails the check of P1 |
 | One box of one core, while the task is published | 0 of 15,000 | 8.5% |
+
+## Why snow recovers less
+
+We suspected the frozen hidden layer, the noise of the steps, and a detection gradient that drowns the others. It is none of them. Three learners and the close ran in one process, with commits at 20, 60 and 120 s, 600 labelled frames
+and 214 steps a box, and a [version 1 of two epochs](augmentation.md#a-version-1-of-two-epochs). The mAP is of 1,500 frames and the accuracies of 5,000, one run each, so about 0.5 point is noise. [The script](alternatives/detection_rounds.py) has the options that gained on some task.
+
+| Snow, seed 1: the mAP is 63.0 undrifted and 45.8 frozen | mAP | `subject`, `count`, `companion` |
+| --- | --- | --- |
+| No detection labels | | 68.2, 67.0, 74.0 |
+| **As built** | 55.7 | 69.0, 68.0, 74.3 |
+| Central training of all weights on the same labels, at one rate | 56.1 | 69.6, 70.0, 75.2 |
+| The hidden layer trains too | 56.0 | 68.4, 68.8, 74.5 |
+| The mean of the last iterates | 55.1 | 68.7, 69.1, 74.7 |
+| A rate that decays three times more slowly | 56.1 | 68.5, 68.1, 74.8 |
+| Frames shifted by up to 4 px | 55.2 | 69.0, 69.8, 75.2 |
+| Frames mirrored, which a label that names a side forbids | 56.5 | 69.5, 69.6, 75.7 |
+| The task's gradient in the backbone times 2.5 | 57.1 | 68.7, 68.1, 74.5 |
+
+The rounds get 96% of what central training gains from those labels, so the limit is the labels and what snow hides. The four tasks' gradients of the scales have similar norms. Only the last option gained clearly, so we ran it on new seeds and a blind drift.
+Each cell is the share of the lost mAP that is recovered, and the change in `subject` against rounds with no detection labels.
+
+| Drift, seed | As built | Gradient times 2.5 | That, and none through the pooled features |
+| --- | --- | --- | --- |
+| Snow, 2 | 56%, +0.1 | 66%, +0.1 | |
+| Night, 2 | 86%, -0.3 | 91%, -1.1 | 88%, -0.3 |
+| Rolling shutter, 3 | 79%, -0.9 | 86%, -1.9 | |
+
+So the two goals compete for the same scales, and the default stays: it meets both in these runs, and `count` and `companion` lost nothing. The last column may be better in both, but has one run.
+
+**Real boxes recover less.** With that model, the benchmark on snow with seed 5 served an mAP of 63.4 undrifted, as in float32, and went from 45.5 to 53.3: 43%, in one run. Its five EPYC cores also ran two simulations, which outrank a trainer.
+Of 36,000 requests, 1,978 got 503 and 95 got 504. The boxes ended on variant 2, so their first steps were not all shared. We did not separate those causes, and the goal of one half is still not shown on real boxes.

@@ -424,3 +424,25 @@ python benchmarks/policies/evaluate.py --data synthetic fashion-mnist.npz --outp
 
 That takes about 80 core-hours of AMD EPYC virtual machines, and can be sharded.
 [The journal](policy-evaluation.md) has its full tables.
+
+## Release 0.5.0 against 0.4.0
+
+Bad answers of `dpp` in per cent: the perceptron, 20 simulated boxes, synthetic scenes and seed 811, one run each. 1e345d41 precedes a whole model's six early rounds.
+The runs of `dusk` and `budget_280` were stopped before they ended.
+
+| Scenario | eedcd8e | 1e345d41 |
+| --- | --- | --- |
+| `stadium_exit` | 20.57 | 20.53 |
+| `storm` | 13.19 | 13.52 |
+| `two_drifts` | 20.06 | 19.53 |
+| `drifts_end` | 20.14 | 21.12 |
+| `two_tilts` | 21.03 | 19.90 |
+| `scarce_labels` | 25.02 | 25.12 |
+| `drift_returns` | 7.45 | 7.43 |
+| `boot_at_night` | 9.19 | 8.00 |
+| `mild_drift` | 7.80 | 7.37 |
+| `six_drifts` | 9.15 | 9.06 |
+| `overload` | 29.25 | 29.21 |
+| `ordinary_day` | 17.41 | 17.41 |
+
+The new mean is 0.17 point lower. `drifts_end` was also 0.2 and 0.3 worse with [input signatures](input-signatures.md#results) on two other seeds; we did not find the cause.

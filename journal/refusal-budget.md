@@ -98,3 +98,14 @@ Bad answers in per cent, simulated with six of eight boxes at 450 requests/s:
 
 An advance cannot gain in the last two cases, and it exceeds 1.5 points in a short overload. It is on by default because a surge with a drift
 is the main job. With `serving.advance_allowance = false`, a second commit is about 30 points behind that of a box at 250/s.
+
+**With an augmented model.** Three of four real boxes, each with one EPYC core that runs about 400 frames/s in INT8, met `blind_lens_tilt` with 5% labels and a [version 1 of two epochs](augmentation.md#a-version-1-of-two-epochs).
+Each row is one run of `benchmarks.photographs.run mirabel --scenario benchmarks/photographs/three_boxes.toml --drift blind_lens_tilt --seed 41 --rate RATE`.
+
+| Frames/s | Commits at, s | Wrong after the first; the second; the third | Refused | Late or lost | Withheld by the hypervisor, of five cores in four minutes |
+| --- | --- | --- | --- | --- | --- |
+| 250 | 11, 28, 78 | 43%; 45%; 39% | 1.4% | 3 of 92,981 | 4 s |
+| 450 | 23, 66 | 45%; 49% | 25% | 46 of 165,158 | 18 s |
+| 450, with a [shorter update for few steps](pooled-steps.md#a-round-of-few-steps) | 23, 62 | 45%; 43% | 23% | 7 of 165,158 | 8 s |
+
+The errors are those of the 20 s bins that lie mostly after each commit; the first bin had 48 to 53%. The first row was not repeated with the shorter update. We did not trace the late requests.
