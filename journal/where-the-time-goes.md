@@ -65,3 +65,71 @@ In an ordinary round these shares differ by under 5 points. An invited box's met
 2. The third round lasted 96 s, with a model that was a third wrong.
 3. For 3 to 4 s after each commit, the boxes' machines have no idle time. An agent takes 31 to 53 ms to install a version.
 4. The first close waited 2 s for boxes that never began to upload.
+
+## Second table: 6,000 real boxes, 66d25619
+
+The size, the scenario and the links are the same, and the ordinary round is `--round 7`. [The early rounds](early-commits.md#shorter-rounds-and-less-waiting-around-them) had been changed for those four gaps.
+It is one run, **on other machines, which were slower:** the hypervisor withheld 11% during the repair, against 6%. Other changes to learning came between the two commits as well.
+
+| | Half | 90% | Last | Limit | 90% over the limit |
+| --- | --- | --- | --- | --- | --- |
+| Start-up, until a box serves | 12.5 s | 16.6 s | 24.6 s | 12.2 s | 1.4 |
+| **From the onset until a repaired model is served** | 20.1 s | **23.9 s** | **61.4 s** | 5 + 4.5 + 0.77 = **10.2 s** | **2.3** |
+| An ordinary round, from the median box's last step until the version is served | 13.7 s | 16.5 s | 22.0 s | 1.2 s | 13.5 |
+| The same round, from its start | 123.0 s | 125.8 s | 131.3 s | | |
+
+Of 305.5 million requests, the median took **78 ms** and the slowest 1% over **122 ms**. **7.2% were refused, 246,808 were late** and 1,770 found no connection.
+The drifted task's answers were 79% wrong, then 54% from 20 s, 39% from 38 s, 30% from 67 s, 23% from 114 s and 19% from 186 s.
+
+| Phase of the repair | Boxes | Half, s | 90% | Last | Why the last tenth were last | An ordinary round: half, 90%, last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start-up, from the launch | 6,000 | 12.5 | 16.6 | 24.6 | 323 withheld time; 136 waiting; 134 a fault (a failed install) | |
+| Alarm | 1,630 | 7.7 | 11.7 | 41.6 | 86 withheld time; 75 waiting for labels | |
+| Invitation | 1,800 | 7.6 | 7.7 | 15.1 | 124 withheld time | 0.2, 1.1, 23.7 |
+| Training | 395 | 13.8 | 14.2 | 16.4 | 18 in a run queue; 16 withheld time | 109.3, 112.8, 117.3 |
+| Upload | 395 | 15.5 | 15.9 | 17.9 | Mostly the same causes | 109.8, 113.2, 117.6 |
+| The round's end | | 15.4 | | | | 118.2 |
+| Close, gate and swap | | 18.1 | | | Waiting for others: uploads arrived until 17.9 s | 119.3 |
+| Notice of the commit | 1,800 | 18.3 | 18.6 | 22.6 | 169 in a run queue | 119.5, 119.8, 126.1 |
+| Download and rebuild | 1,800 | 19.8 | 23.4 | 59.3 | 169 in a run queue | 122.3, 124.7, 131.2 |
+| Install | 1,800 | 20.1 | 23.9 | 61.4 | The same causes | 123.0, 125.8, 131.3 |
+
+| Up to the repair's 90% | Computing | Sending (the network stack) | Waiting for disk | Withheld | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The boxes' machines | 60.1%: servers 35.8, generators 13.2, agents 7.9, trainers 4.9 | 4.2% | 0.5% | 11.4% | 23.5% |
+| The replicas' and the operator's | 10.8% | 1.2% | 0.0% | 5.6% | 83.9% |
+
+A drifted box waited 32% of the time for labels and its alarm, 22% for the round's end, 11% for the close and 10% for a core to install with. An invited one's device served 83% and trained 12%.
+
+**The repair came about 4 s sooner, but this run's riders gained almost nothing.** Fewer answers were wrong, and more requests were refused:
+
+| The drifted task, from the onset | First table | Second |
+| --- | --- | --- |
+| Wrong, of the answers in 240 s | 36.2% | 32.0% |
+| Refused in 240 s | 2.2% | **7.5%** |
+| Wrong or unanswered in 240 s | 37.7% | 37.2% |
+| The same in 60 s | 58.8% | **60.0%** |
+| The same two, on the machines that were at least a fifth idle | 37.2% and 58.5%, on 29 | 35.0% and 57.4%, on 21 |
+
+Refusals were also 5.6% against 2.0% from 270 s on, when both builds have whole rounds. So the machines explain most of them, but these two runs cannot show that the added installs cost none.
+
+**What got worse.**
+
+- **The first model is weaker,** 54% wrong against 45%. Smaller runs showed under 2 points on idle cores, and 7 or 8 on full ones. The cause was not found; the first round has fewer labels.
+- **The second round counted 1,018 updates, where a cohort has 300,** and 100 trainers were late for it. Probably it ends before the new variant's boxes have reported and heard their threshold. It committed after 3.4 s.
+- **An early upload takes 1.6 s, against 0.7 s,** now that a cohort sends within about a second. So the first close still took 2.8 s, and six uploads of the early rounds were accepted but late.
+
+## What stands in the way
+
+The aim of twice the limit is missed by 3.5 s at the 90%, and just met by the median box.
+
+| Gap of the repair | Measurement | What it would take |
+| --- | --- | --- |
+| A core to install with: 5.3 s at the 90% | On the 15 machines that were at least a quarter idle, the 90% came at 19.5 to 20.8 s. On the nine that were under a tenth idle, at 21.3 to 29.1 s. An agent takes 30 to 50 ms, in a [flat profile](early-commits.md#boxes-with-a-drift-install-first) | A bus has its own cores. On a shared machine, fewer boxes or a cheaper server |
+| From the last step to the commit: 4.3 s, against 0.8 | 1.7 s is the upload, while the replicas' machines are 84% idle and the links lose 1%. The close then waits for the slowest machines' uploads | Closing at a quorum of the cohort, which would make updates late that began in time. Why a burst's uploads are slow was not profiled |
+| The alarm: 2.6 s after the first label | A box needs about 17 labels, or 1.4 s, and reads them every 2.5 s | A faster tick would gain about 1 s, for CPU time on every surging box. A first round of 3.6 s [did worse](early-commits.md#shorter-rounds-and-less-waiting-around-them) than one of 12 |
+
+**The larger cost is the minutes after the first repair.** The error needs three minutes to fall under 20%, and the surging device has only 12% of its time for training, about 1.6 steps a second.
+That is the box's budget, and no coordination changes it.
+
+An ordinary round's gap was left alone. Its 8.9 s from the median last step to the round's end are pacing, the stable model's early gate and the margin in which an upload survives a replica's crash. They cost 7% of the round's training time.
