@@ -28,24 +28,34 @@ The monitor sees nothing while it sleeps, so it counts about half of a series of
 
 ## Results
 
-| | Run 1 | Run 2 |
-| --- | --- | --- |
-| Commit | 1624a672, with more generator processes | 6d116ed5 |
-| Machines with boxes | 30 | 40 |
-| vCPU-seconds withheld from them | 8,441 (6.0%) | 8,665 (4.6%) |
-| Requests, at up to 558,000/s | 305.5 million | 305.4 million |
-| Median; slowest 1% | 78; 122 ms | 77; 121 ms |
-| Refused | 2.8% | 1.2% |
-| **Late** | **312,115** | **217,225** |
-| ... sent late | 128,106 | 146,382 |
-| ... in a stall of the server's own core | 166,444 | 68,611 |
-| ... **neither** | **17,565** | **2,232** |
-| **Lost**: no reply 1 s after the deadline | **229** | **7,470** |
-| Not sent, since a late box had no idle connection | 0 | 3,740 |
-| Commits without a fault, s | 3.1, 1.2, 1.2, 1.5 | 3.8, 1.3, 1.1, 1.3 |
-| Commits after a power cut, 7 and 4.5 s before the end | 2.2, **5.4** | 3.5, 4.7 |
-| Receipts, all checked | 3,244 | 3,381 |
-| P2 to P5 | Held | Held |
+**In the last run every commit took under 5 s, every receipt was checked and no request was lost. The goal for late requests was missed in all three.**
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Commit | 1624a672, with more generator processes | 6d116ed5 | 66d25619 |
+| Machines with boxes | 30 | 40 | 30 |
+| vCPU-seconds withheld from them | 8,441 (6.0%) | 8,665 (4.6%) | 12,621 (9.0%) |
+| Requests, at up to 558,000/s | 305.5 million | 305.4 million | 305.5 million |
+| Median; slowest 1% | 78; 122 ms | 77; 121 ms | 78; 122 ms |
+| Refused | 2.8% | 1.2% | 7.2% |
+| **Late** | **312,115** | **217,225** | **246,808** |
+| ... sent late | 128,106 | 146,382 | 109,805 |
+| ... in a stall of the server's own core | 166,444 | 68,611 | 121,276 |
+| ... **neither** | **17,565** | **2,232** | [**15,727**](whole-fleet-outside-stalls.csv.xz) |
+| ... of those, with no stall of 10 ms on any core | 4 | 410 | 626 |
+| **Lost**: no reply 1 s after the deadline | **229** | **7,470** | 0 |
+| `unreachable`: never sent, for lack of a connection, or to a restarting server | 0 | 3,740 | 1,770 |
+| Commits without a fault, s | 3.1, 1.2, 1.2, 1.5 | 3.8, 1.3, 1.1, 1.3 | 2.8, 3.4, 3.0, 1.7, 2.0, 1.4 |
+| Commits after a power cut, 7 and 4.5 s before the end | 2.2, **5.4** | 3.5, 4.7 | 4.3, 4.1 |
+| From a commit until 90% serve it; the last box | 3-6 s; 17 s | 2-3 s; 15 s | 6-12 s; 36 s |
+| Receipts, all checked | 3,244 | 3,381 | 4,308 |
+| P2 to P5 | Held | Held by the checker, but see below | Held |
+
+In every run the checks of P1 and of the load failed, and P1's also by `collapse`. From run 2 on, the generator opens no connection to a box that replies late. So some requests that
+run 1 would have sent and lost are `unreachable`. [Where the time goes](where-the-time-goes.md) has the phases.
+
+**Run 3's machines were slower.** A fixed loop took them about 0.26 s, against 0.19 s in run 1, and two lost 30% and 37% of their time. Its 626 requests with no stall have no known cause; 448 were in one second on one machine. In its short early rounds,
+six updates got 202 after the round's end and missed the close, and their boxes were told so. Its second round counted 1,018 updates, although the cohort is 300.
 
 **The commit of 5.4 s.** Three of 602 uploads had just begun toward the dead leader, and took up to 5.2 s to move to another replica. The round waited for them. Such an upload now moves within 2 s.
 
@@ -74,6 +84,7 @@ In the second run, one machine had 54% of its time withheld, and 98% of these re
 
 ## Why requests are late
 
+Run 3 had the same pattern, from 11 late per million with under 1% withheld to 14,226 with over 40%.
 Each row sums the 5 s intervals of a machine's surge in which the hypervisor withheld that share of its time. Run 2's first two rows include the hang's late requests.
 
 | Withheld | Run 1, 200 boxes: intervals | Refused | Late, per million | Run 2, 150 boxes: intervals | Refused | Late, per million |
@@ -121,6 +132,16 @@ On run 1's machines, ever more boxes surged, for 35 s each. The shares of CPU ti
 
 **Rounds break before serving does.** In the last step the agents, which run below the servers, starved on the fullest machines. The round waited for their announced updates and **committed after 15.4 s**, with 598; 11 more missed it.
 The two earlier rounds took 4.0 and 1.5 s. One request was lost, P2 to P4 held, and within 2 s of the overload's end the boxes answered 98.6% on time again. The replicas stayed mostly idle throughout.
+
+## `stadium_exit` in full, with 1,000 boxes
+
+One run of 66d25619 took the whole 960 s, on five of these machines with 200 boxes each and replicas with 4 vCPUs. The links were the same, and trainers were paused at random, as by `--pause-trainers`.
+The hypervisor withheld 3,350 vCPU-seconds (8.7%) from the boxes, and 43% from the leader.
+
+- **P1 was broken.** Of 71.5 million requests, 51,479 were late: 20,955 sent late, 27,088 in a stall of the server's own core, and 3,436 neither. None was lost, 402 were `unreachable` and 4.0% were refused. One machine had 83% of the late ones.
+- P2 to P5 held, and all 3,870 receipts were checked. Of P5's three comparisons, only the one near capacity was conclusive. The drifted task's error fell from 80% to 14%.
+- Eight rounds committed within 4.6 s, and **two after 7.2 and 8.5 s**. Those waited 2.1 and 4.2 s for uploads, and the starved leader then needed over 4 s to close.
+- **Round 9 invited only about 11 of the 300 drifted boxes**, for no known reason. After round 10, 39 of them reported 15,883 labels as dropped for the limit of their logs.
 
 ## Other findings
 
