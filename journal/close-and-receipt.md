@@ -98,6 +98,8 @@ Its threads sleep 14 times for each update, so we believe that handing over the 
 | Two copies from 12 MB in flight, instead of 48 | 6.0 against 6.1 |
 | 400 MB for updates in flight, instead of 128 | 8.2 against 6.2, with 59 CPU s |
 
+Side by side on a slower machine, 77a4dc82 took 7.1, 6.5 and 6.3 s with TLS and 5.6 to 5.8 s without, against Flower's 9.1, 10.0 and 9.7 s. That is 1.5 times as fast with TLS, at 42 to 45 CPU seconds against 12.
+
 The next step would verify and sum in the gateways' processes, which have no model today. Even with all ten cores busy, the uploads' 29 CPU s would leave a round of about 4.1 s, so three times Flower also needs half of the CPU time to go.
 In a profile, the interpreter has 41% of it, the kernel 28% and the ciphers 10%.
 

@@ -3,6 +3,30 @@
 **Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
 [The manual](../docs/performance.md#1000-boxes) has the command. This entry has every series, the latest first.
 
+## 66d25619, 0.4.0 and 0.1.0
+
+The manual has the table of `uneven_surges`. 0.4.0's first run was also the first on its virtual machine. Each release brings its own generator.
+
+- **The gain over 0.1.0 is small:** 1.7 to 6.7 points of bad answers. The run lasts 110 s, so most of its drifted answers precede the second commit.
+- The server takes 82 to 91% of 0.1.0's time, but agents take 40 to 50 µs an answer against 12 to 15, since every box installs five versions and not one. So the machine is less idle than with 0.1.0.
+- Commits came 0.5 to 3.4 s after their rounds' ends. The first two rounds counted 184 to 200 of the 200 boxes of the first drift.
+
+1e345d41 preceded the generator's fix and the earlier shedding. These are its single runs, with seed 11:
+
+| Scenario | Withheld | Result |
+| --- | --- | --- |
+| `uneven_surges`, the machine's first run | 26% | A collapse: 10,090 of 105,298 requests/s on time, 2.9 million late and 1.6 million lost |
+| `peak_rate` | 8% | 98 of 201,469/s on time, and 18.8 million lost. The generator took 73% of the machine |
+| `upload_flood` | 0.02% | P1 to P5 held for 45.3 million requests. Four rounds each counted 1,000, within 1.6 to 2.8 s |
+| `stale_reports` | 0.02% | P1 to P5 held for 53.9 million. One commit of seven took 6.6 s, in a round in which one box had no compute |
+
+8899f03d ran `surge_and_flood` (9.45 million requests) alternately with 0.4.0. At 201,000/s it answered 117,000/s, with 0.6% late, and failed the checks of P5 and of the load.
+
+| | Late | vCPU-seconds withheld | Server's µs | Idle | Updates counted in each round |
+| --- | --- | --- | --- | --- | --- |
+| 8899f03d | 85; 0; 0 | 48; 18; 12 | 166; 168; 161 | 9; 9; 14% | 235, 19; 300, 24, 700; 300, 147 |
+| 0.4.0 | 2,979; 3,454; 258 | 68; 34; 18 | 219 to 229 | 3 to 4% | None; 73; 1, 1 |
+
 ## Beyond the peak
 
 **The target was 95% of the peak's goodput at 1.5 times the load, with under 0.3% late and none lost. It is missed.** 1,000 real boxes ran on 32 EPYC vCPUs without AVX-512,
