@@ -568,8 +568,13 @@ one stage. So the `labels` stage has native boxes and a small log, and 19,415 of
    crash. Fixed in 38890206.
 2. **A box that returns with an old disk counts labels again**: 105 of 60 accepted ones, against at most 60 with its disk kept.
    Which labels are used is known only to that disk. Each update still counts once, so P4 holds. The rules above judge each
-   disk by itself, and so allow this.
-3. A gateway process once logged aiohttp's `readany() called while another coroutine is already waiting`. No rule was broken.
+   disk by itself, and so allow this. It is now in the fault model.
+3. **A kill can lose the report of dropped labels**, which the last series found. The agent deletes the tombstones of evicted labels
+   and then logs their number. A box was killed 43 ms after a round began, and never reported 237. Killed at the first deletion, a
+   box failed to report 10 and 5 of 300 labels; killed a second later, none. The labels were unusable by then. It is open: logging
+   before each deletion would overstate instead. The check showed only 89, since labels of a round that a restore undid can
+   be both counted and dropped, and so hide as many lost ones.
+4. A gateway process once logged aiohttp's `readany() called while another coroutine is already waiting`. No rule was broken.
 
 **Rules that were wrong, and what replaced them.**
 
@@ -597,3 +602,43 @@ keeps that so. The check also mistook the status that a cut-off replica gives an
 | `control`, 9 | Broke the required rules |
 | `scales-int8`, 9 | **One 504 after 171 ms**, with 20 ms in the run queue. 136 late within a stall |
 | `no-record`, 9 | Passed with the corrected rule for deleted segments. 5 late within a stall. One planted violation named variant 5, which now can exist, and went unreported; it names 99 |
+| `1` and `labels`, 10; `pipelines`, 11; `5`, 12 | Passed. 7, 14, 0 and 9 late within a stall. All 63,041 stored labels of `labels` balanced |
+
+### The last series of 0.5.0
+
+Every stage ran once at 66d25619 with `--seed 50731`, five at a time, each on six or seven vCPUs of one AMD EPYC virtual machine
+with etcd 3.4.23. The time that the hypervisor withheld was not recorded. An asterisk marks two workers a replica.
+
+| Stage | Device | Answers on time | Receipts | Late within a stall | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `1`\* | Native | 129,826 | 223 | 7 | |
+| `3`\* | Metered | 293,954 | 649 | 333 | |
+| `5` | Metered | 78,355 | 177 | 7 | |
+| `tls`\* | Native | 161,369 | 259 | 144 | |
+| `no-record` | Metered | 259,123 | 546 | 249 | |
+| `torch` | Native | 98,864 | 173 | 0 | |
+| `int8` | Metered | 93,541 | 205 | 28 | |
+| `scales` | Metered | 78,087 | 199 | 2 | |
+| `scales-int8`\* | Native | 186,218 | 311 | 0 | |
+| `pipelines` | Metered | 79,073 | 194 | 1 | |
+| `upgrade`\* | Metered | 219,459 | 441 | 292 | |
+| `partitions`\* | Metered | 269,801 | 692 | 82 | **A 504 after 58 ms** against a timeout of 51, with a stall of 4 ms |
+| `labels`\* | Native | 294,708 | 446 | 122 | **Finding 3** |
+| `cores`\* | Native | 237,989 | 488 | 510 | **4,714 requests with no reply, 353 late, 125 refused for lack of a model, and 2 low windows** |
+
+The negative control broke the required rules, `3`, `no-record` and `partitions` each reported 54 of 54 planted violations, and no
+node logged a traceback. Most of the late replies within a stall were within the client's own, which runs near its limit.
+
+**The failure of `cores`.** For that stage's first two minutes, another fleet's benchmark still ran on the cores of three of its four boxes.
+Before any fault, the box with one core and TLS waited 60% of the time in the run queue. It answered late or not at all for
+about 35 s, and its supervisor restarted the server as hung. All but 7 of the unexplained replies were that box's, in that time.
+Of those 7, one came after the benchmark had ended. The promises assume a host that gives the server the CPU, but the box
+did not shed its load either. The client opens a connection for each waiting request, so handshakes are the likely cause. I did not isolate it.
+
+To tell the product from the host, `cores` ran three more times, on eight otherwise idle cores each:
+
+| Options | Answers on time | Late within a stall | Violations |
+| --- | --- | --- | --- |
+| `--seed 50732 --only "kill the"` | 41,711 | 34 | |
+| `--seed 50733 --only publish` | 53,460 | 19 | |
+| `--seed 50731` | FULLROW |
