@@ -641,4 +641,4 @@ To tell the product from the host, `cores` ran three more times, on eight otherw
 | --- | --- | --- | --- |
 | `--seed 50732 --only "kill the"` | 41,711 | 34 | |
 | `--seed 50733 --only publish` | 53,460 | 19 | |
-| `--seed 50731` | FULLROW |
+| `--seed 50731` | 222,641 | 44 | **A 504 after 76 ms** against a timeout of 50, with a stall of 7 ms |
