@@ -10,6 +10,8 @@ The manual has the table of `uneven_surges`. 0.4.0's first run was also the firs
 - **The gain over 0.1.0 is small:** 1.7 to 6.7 points of bad answers. The run lasts 110 s, so most of its drifted answers precede the second commit.
 - The server takes 82 to 91% of 0.1.0's time, but agents take 40 to 50 µs an answer against 12 to 15, since every box installs five versions and not one. So the machine is less idle than with 0.1.0.
 - Commits came 0.5 to 3.4 s after their rounds' ends. The first two rounds counted 184 to 200 of the 200 boxes of the first drift.
+- `upload_flood` counted 1,000 updates in each of four rounds, within 1.2 to 2.8 s. Its six late requests came in second 30, with no stall of a core and no lag of the generator.
+- `make demo` failed twice on 32 vCPUs, with 282,575 and 197,082 late requests, mostly sent late. In the second run the hypervisor withheld up to half of the CPU time; in the first that was not measured.
 
 1e345d41 preceded the generator's fix and the earlier shedding. These are its single runs, with seed 11:
 
