@@ -1,7 +1,7 @@
 """Answers a box's report with a directive, and passes it on as a row of a batch."""
 
 import asyncio
-import contextlib
+import logging
 import math
 import time
 
@@ -12,13 +12,16 @@ from mirabel.coordinator.api.replies import EXPECTED_ERRORS, RequestError, check
 from mirabel.coordinator.fleet.guidance import compute_pacing_lead_s
 from mirabel.coordinator.monitoring.report_batches import (
     ReceivedReport,
-    decode_report,
     is_older,
+    normalize_report,
 )
+from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.rounds.old_boxes import adapt_directive
 from mirabel.gateway.baselines import Baselines
 from mirabel.gateway.follower import FleetFollower, Upstream
 from mirabel.wire.boxes import Directive, Report
+
+logger = logging.getLogger(__name__)
 
 REPORT_BYTES_MAX = 16 << 10
 BASELINE_DURATION_S = 60.0  # a silent box's last report is kept for one to two of these
@@ -32,6 +35,7 @@ class ReportService:
         self._upstream = upstream
         self._waiting: dict[str, ReceivedReport] = {}  # counters are cumulative, so the newest only
         self._baselines = Baselines()
+        self._failures = FailureTracker()
         self._round: OpenRound | None = None  # as of the last report
         self._has_reports = asyncio.Event()
 
@@ -40,13 +44,13 @@ class ReportService:
         identity = await follower.authenticate(authorization)
         self._round, offer = follower.get_state()
         try:
-            report = decode_report(content)
+            report, content = received = normalize_report(content)
         except ValueError as error:
             raise RequestError(400, "invalid_report", str(error)) from None
         check_owner(identity, report.box_id)
         last = self._waiting.get(report.box_id) or self._baselines.get_baseline(report.box_id)
         if last is None or not is_older(report, last.report):
-            self._waiting[report.box_id] = ReceivedReport(report, content)
+            self._waiting[report.box_id] = received
             self._has_reports.set()
         if report.witness is not None or report.serving_version > offer.version.version:
             await follower.check_report(content)
@@ -98,5 +102,10 @@ class ReportService:
         if (state := self._round) is not None:
             settings = state.row_settings, state.settings_checksums
             batch = self._baselines.encode_batch(reports, *settings)
-            with contextlib.suppress(*EXPECTED_ERRORS):
+            try:
                 await self._upstream.submit_reports(batch)
+            except EXPECTED_ERRORS as error:
+                if self._failures.record_failure(str(error)):
+                    logger.warning("reports_dropped", extra={"error": str(error)})
+            else:
+                self._failures.record_success()

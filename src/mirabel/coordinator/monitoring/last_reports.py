@@ -5,6 +5,7 @@ A starting replica merges its own file with its peers' tables. A backup has them
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -22,7 +23,7 @@ from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.coordinator.monitoring.report_batches import ReceivedReport, decode_report
+from mirabel.coordinator.monitoring.report_batches import decode_report, normalize_valid_reports
 from mirabel.coordinator.monitoring.telemetry import UNKNOWN_BOOT_ID
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.storage.backup import BackupReader
@@ -92,12 +93,16 @@ def _merge_reports(
     monitor: FleetMonitor, reports: Sequence[AgedReport], listed_s: float, adopts_reports: bool
 ) -> None:
     telemetry = monitor.telemetry
-    indices = telemetry.add_boxes([_HEAD_DECODER.decode(item.report).box_id for item in reports])
+    box_ids = [_decode_box_id(item) for item in reports]
+    reports = list(itertools.compress(reports, box_ids))
+    indices = telemetry.add_boxes(list(filter(None, box_ids)))
     records, times_s = telemetry.records, listed_s - np.array([item.age_s for item in reports])
     is_newer = times_s > records["received_s"][indices]
     is_newer &= adopts_reports | ~telemetry.has_reported[indices]
-    contents = [bytes(reports[position].report) for position in np.flatnonzero(is_newer).tolist()]
-    received = [ReceivedReport(decode_report(item), item) for item in contents]
+    received = []
+    for position in np.flatnonzero(is_newer).tolist():
+        received += (valid := normalize_valid_reports([reports[position].report]))
+        is_newer[position] = bool(valid)
     telemetry.restore_reports(received, times_s[is_newer])
     for item, time_s in zip(received, times_s[is_newer].tolist(), strict=True):
         monitor.on_restored_report(item.report, monitor.clock() - time_s)
@@ -108,8 +113,19 @@ def _merge_reports(
     records["is_silent_on_peer"][indices] |= np.array([item.is_silent for item in reports], bool)
 
 
+def _decode_box_id(aged: AgedReport) -> str:
+    """Return an empty id for a report that cannot be decoded, as release 0.5.0 stored some."""
+    try:
+        return _HEAD_DECODER.decode(aged.report).box_id
+    except (ValueError, RecursionError):
+        return ""
+
+
 def _clear_boot_id(aged: AgedReport) -> AgedReport:
-    report = decode_report(aged.report)
+    try:
+        report = decode_report(aged.report)
+    except ValueError:
+        return aged
     report = replace(report, demand=replace(report.demand, boot_id=UNKNOWN_BOOT_ID))
     return replace(aged, report=msgspec.Raw(msgspec.msgpack.encode(report)))
 
@@ -134,7 +150,7 @@ async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) ->
         await restore_reports(monitor, saved.reports, max(time.time() - saved.saved_at, 0.0))
     except FileNotFoundError:
         pass
-    except (OSError, InputError, OperationError, ValueError) as error:
+    except (OSError, InputError, OperationError, ValueError, RecursionError) as error:
         logger.warning("last_reports_unreadable", extra={"error": str(error)})
     interval_s = min(SAVE_INTERVAL_S, monitor.fleet.round_period_s)
     loop = asyncio.get_running_loop()

@@ -25,10 +25,9 @@ from mirabel.coordinator.monitoring.box_states import (
 )
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.coordinator.monitoring.report_batches import (
-    ReceivedReport,
     ReportBatch,
     RowSettings,
-    decode_report,
+    normalize_valid_reports,
 )
 from mirabel.coordinator.monitoring.telemetry import (
     FleetTelemetry,
@@ -129,15 +128,12 @@ class FleetMonitor:
         telemetry, now_s, roster_reports = self.telemetry, self.clock(), list[Report]()
         is_continued, parts, reports = telemetry.find_continuations(batch), [batch], []
         if not is_continued.all():
-            reports = [
-                ReceivedReport(decode_report(item), item) for item in batch.contents[~is_continued]
-            ]
+            reports = normalize_valid_reports(batch.contents[~is_continued])
             parts = [batch.select_rows(is_continued), telemetry.measure_reports(reports, now_s)]
         for part in parts:
             if len(part.rows):
-                roster_reports += map(
-                    decode_report, part.contents[telemetry.add_batch(part, now_s)]
-                )
+                contents = part.contents[telemetry.add_batch(part, now_s)]
+                roster_reports += (item.report for item in normalize_valid_reports(contents))
                 self.live_errors.add_labels(part.labels[:, 1:], self.get_version())
         return [item.report for item in reports], roster_reports
 

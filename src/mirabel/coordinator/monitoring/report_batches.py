@@ -6,8 +6,9 @@ is lost or counted twice when a box moves, a gateway dies or a batch is dropped.
 See journal/gateways.md.
 """
 
+import logging
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, get_args
 
@@ -26,6 +27,8 @@ from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.scheduling.cohorts import BUCKET_MAX, get_bucket
 from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, ControllerSettings, measure_demand
 from mirabel.wire.boxes import CameraState, Report
+
+logger = logging.getLogger(__name__)
 
 BATCH_BYTES_MAX = 256 << 20  # decompressed
 NO_BASELINE = 0  # no checksum has this value
@@ -75,6 +78,7 @@ Table = NDArray[Any]  # of a structured type
 Vector = NDArray[np.float64]
 
 _REPORT_DECODER = msgspec.msgpack.Decoder(Report)
+_REPORT_ENCODER = msgspec.msgpack.Encoder()
 _NON_NEGATIVE_NAMES = (
     "version",
     "variant",
@@ -102,7 +106,7 @@ class RowSettings(Message, frozen=True):
 
 class ReceivedReport(NamedTuple):
     report: Report
-    content: bytes  # as its box encoded it
+    content: bytes  # its encoding
 
 
 class ReportRow(NamedTuple):
@@ -151,6 +155,28 @@ def decode_report(content: bytes | msgspec.Raw) -> Report:
     if (length := max(map(len, counters + others))) > TASK_COUNT_MAX:
         raise ValueError(f"a counter has {length} tasks, at most {TASK_COUNT_MAX}")
     return report
+
+
+def normalize_report(content: bytes | msgspec.Raw) -> ReceivedReport:
+    """Like `decode_report`. The result's content has no unknown field, so it always decodes.
+
+    Whether a deeply nested unknown field does depends on the depth of the caller's stack.
+    """
+    report = decode_report(content)
+    return ReceivedReport(report, _REPORT_ENCODER.encode(report))
+
+
+def normalize_valid_reports(contents: Iterable[bytes | msgspec.Raw]) -> list[ReceivedReport]:
+    """Omit each report that cannot be decoded, so that it affects no other box."""
+    reports, errors = [], []
+    for content in contents:
+        try:
+            reports.append(normalize_report(content))
+        except ValueError as error:
+            errors.append(str(error))
+    if errors:
+        logger.warning("reports_skipped", extra={"count": len(errors), "error": errors[0]})
+    return reports
 
 
 def compute_checksum(content: bytes) -> int:
