@@ -75,6 +75,20 @@ async def test_revoked_box_gets_nothing_more_on_its_stream(tmp_path, worker_coun
         assert not box.list_events("push")
 
 
+@pytest.mark.parametrize("worker_count", [0, 1])
+async def test_stream_of_a_refused_credential_ends_so_that_a_new_one_works(tmp_path, worker_count):
+    async with (
+        run_embedded_replica(tmp_path, worker_count=worker_count) as replica,
+        run_streaming_box(replica, "box-a") as box,
+    ):
+        enrollment = await asyncio.to_thread(replica.operator.enroll_box, "box-a")
+        with pytest.raises(RefusedError, match="401"):
+            await box.send_report()
+        box.client.credential = enrollment.credential
+        await wait_until_async(lambda: box.list_events("loss"), 5)
+        assert (await box.send_report()).frozen
+
+
 async def test_large_delta_and_bad_frames_fall_back_to_http(tmp_path, monkeypatch):
     monkeypatch.setattr(streams, "STREAMED_FILE_BYTES_MAX", 10)
     async with run_embedded_replica(tmp_path) as replica, run_streaming_box(replica, "a") as box:

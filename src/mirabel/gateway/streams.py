@@ -4,6 +4,7 @@ import contextlib
 import math
 import time
 from dataclasses import dataclass
+from http import HTTPStatus
 
 import msgspec
 from aiohttp import WSMsgType, hdrs, web
@@ -166,6 +167,8 @@ class StreamService:
             status, code = classify_error(error)
             reply = (status, ErrorReply(code, str(error) or code))
             await stream.send_frame(Frame.ERROR, msgspec.msgpack.encode(reply))
+            if status == HTTPStatus.UNAUTHORIZED:  # only a new stream can bring a new credential
+                stream.abort()
 
     async def _send_file(self, stream: _Stream, authorization: str, path: str) -> None:
         identity = await self._follower.authenticate(authorization)

@@ -146,7 +146,10 @@ class Reporter:
             await asyncio.sleep(REFUSAL_INTERVAL_COUNT * self._interval_s)
             # After `mirabel enroll`, the operator replaces the file. No restart is needed.
             with contextlib.suppress(InputError, OperationError):
-                client.credential = read_credential(self._context.config.credential_file)
+                credential = read_credential(self._context.config.credential_file)
+                if credential != client.credential:
+                    client.credential = credential
+                    self._streams.close_streams()  # each has the credential of its opening
             return
         self._failures.record_success()
         self._pushed = None  # the reply is newer
