@@ -81,7 +81,7 @@ async def test_every_piece_of_state_has_a_rule_for_a_restore(replica):
     with contextlib.closing(sqlite3.connect(path)) as database:
         keys = [key for (key,) in database.execute("SELECT key FROM entries_v1")]
     merged_prefixes = ("head", "v1/generations/", "v1/boxes/")
-    discarded_prefixes = ("format-", "incarnations/", "receipts/")
+    discarded_prefixes = ("format-", "incarnations/", "receipts/", "fences/", "revocations")
     assert [key for key in keys if not key.startswith(merged_prefixes + discarded_prefixes)] == []
 
 

@@ -15,12 +15,14 @@ from msgspec.structs import replace
 
 from mirabel.cluster.backup_download import BackupDownload, TrackProgress
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import (
     OperatorClient,
     OperatorConfig,
     ReplicaUnavailableError,
+    create_replica_client,
 )
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
@@ -114,13 +116,6 @@ def write_unconfirmed_backup(
     newest = max(copies, key=lambda item: (item.index.head.sequence, item.revision))
     download = BackupDownload(client, UNCONFIRMED_BACKUP_PATH, lambda: newest.index)
     return download.write_archive(path, track)
-
-
-def create_replica_client(layout: FleetLayout) -> OperatorClient:
-    """Return a client with a replica's credential, which cannot be revoked."""
-    config = next(iter(read_coordinator_configs(layout).values()))
-    credential = issue_credential(read_secret(config.secret_file), Identity("replica", config.id))
-    return OperatorClient(layout.operator_config_file, credential=credential)
 
 
 def import_records(layout: FleetLayout, other: FleetLayout) -> None:
@@ -334,10 +329,3 @@ def _apply_box_intents(
             entry = entry.mark_revoked() if intent.is_revocation else entry
             boxes[intent.name] = replace(entry, restored_version=first_version)
     return replace(index, generations=generations, boxes=boxes)
-
-
-def read_coordinator_configs(layout: FleetLayout) -> dict[Path, CoordinatorConfig]:
-    paths = layout.list_config_files("coordinator")
-    if not paths:
-        raise InputError(f"{layout.directory} has no nodes/coordinator-*/config.toml")
-    return {path: read_toml(path, CoordinatorConfig) for path in paths}

@@ -3,8 +3,9 @@
 import asyncio
 import time
 
-from mirabel.cluster.backups import create_replica_client, read_coordinator_configs
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import create_replica_client
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus.membership import bootstrap_running_replicas
 

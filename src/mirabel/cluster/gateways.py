@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from mirabel.cluster.backups import read_coordinator_configs
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, CREDENTIAL_FILE, TLS_FILES, write_node_files
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient

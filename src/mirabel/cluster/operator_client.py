@@ -20,7 +20,9 @@ from urllib.parse import urlencode
 import msgspec
 
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.intents import Intent, IntentLog
+from mirabel.cluster.layout import FleetLayout
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
@@ -28,7 +30,13 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.fleet.registry import BoxSnapshot
 from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS
 from mirabel.learning.model.spec import TaskSpec
-from mirabel.security.credentials import VIEWER_NAME, read_credential
+from mirabel.security.credentials import (
+    VIEWER_NAME,
+    Identity,
+    issue_credential,
+    read_credential,
+    read_secret,
+)
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
@@ -238,7 +246,10 @@ class OperatorClient:
             logger.warning("Cannot resolve an interrupted command: %s", error)
 
     def _resolve_intent(self, intent: Intent) -> None:
-        reply = self._send_retried("POST", f"/v1/admin/cancel/{intent.role}/{intent.name}")
+        client = self
+        if intent.role == "operator":
+            client = create_replica_client(FleetLayout(self.config_file.absolute().parent.parent))
+        reply = client._send_retried("POST", f"/v1/admin/cancel/{intent.role}/{intent.name}")
         if intent.role != "box":
             self._records.write_generation(intent.role, int(reply))
             return
@@ -519,6 +530,13 @@ class OperatorClient:
         timeout_s = timeout_s or self._timeout_s
         response: http.client.HTTPResponse = self._opener.open(request, timeout=timeout_s)
         return response
+
+
+def create_replica_client(layout: FleetLayout) -> OperatorClient:
+    """Return a client with a replica's credential, which cannot be revoked."""
+    config = next(iter(read_coordinator_configs(layout).values()))
+    credential = issue_credential(read_secret(config.secret_file), Identity("replica", config.id))
+    return OperatorClient(layout.operator_config_file, credential=credential)
 
 
 def _generate_parts(body: bytes) -> Iterator[bytes]:

@@ -11,12 +11,12 @@ from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
 
-from mirabel.cluster.backups import create_replica_client, read_coordinator_configs
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
 from mirabel.cluster.intents import Intent
 from mirabel.cluster.layout import FleetLayout
-from mirabel.cluster.operator_client import OperatorConfig
+from mirabel.cluster.operator_client import OperatorConfig, create_replica_client
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically

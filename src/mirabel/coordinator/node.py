@@ -102,7 +102,7 @@ class Node:
         self.replica.view.on_new_head = self._continue_early_rounds
         self._accepting_ids: set[str] = set()  # the replicas that took uploads at `_observed_at`
         self._observed_at = self._failed_at = self._returned_at = -math.inf
-        self.command_leases = CommandLeases(self.secret)
+        self.command_leases = CommandLeases(self.secret, self.access)
         self._heartbeat_requests: dict[str, tuple[float, Heartbeat]] = {}  # with their times
         self.close_failures = FailureTracker()
         self._blocked_reason: str | None = None
@@ -157,7 +157,7 @@ class Node:
 
     async def authorize_change(self, request: web.Request) -> None:
         identity = await self.admit_request(request, "operator")
-        await self.access.confirm(identity)
+        await self.access.authorize_writes(identity)
         logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
 
     @property

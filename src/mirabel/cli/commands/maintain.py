@@ -157,7 +157,7 @@ def trust_replica_disks(
     """Let restarted replicas proceed without their peers. An old disk would lose commits."""
     import asyncio
 
-    from mirabel.cluster.backups import read_coordinator_configs
+    from mirabel.cluster.coordinator_configs import read_coordinator_configs
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
     from mirabel.coordinator.consensus.membership import trust_disk

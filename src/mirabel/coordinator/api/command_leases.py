@@ -13,6 +13,7 @@ from aiohttp.typedefs import Handler
 
 from mirabel.coordinator.api.bodies import read_large_body
 from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.fleet.access import AccessControl
 from mirabel.coordinator.metadata import write_expiry_s
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.security.credentials import verify_authorization
@@ -37,7 +38,8 @@ class _Lease:
 
 
 class CommandLeases:
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, secret: bytes, access: AccessControl) -> None:
+        self._access = access
         self._secret = secret
         self._leases: dict[str, _Lease] = {}
 
@@ -77,7 +79,8 @@ class CommandLeases:
 
     async def _renew_lease(self, request: web.Request) -> web.Response:
         header = request.headers.get(hdrs.AUTHORIZATION)
-        verify_authorization(self._secret, header, "operator", "replica")
+        identity = verify_authorization(self._secret, header, "operator", "replica")
+        await self._access.check_identity(identity)
         lease = self._get_lease(request.headers.get(LEASE_HEADER, ""))
         lease.deadline_s = asyncio.get_running_loop().time() + LEASE_DURATION_S
         if lease.timeout is not None:

@@ -251,22 +251,30 @@ class GatewayRoutes:
             settings_checksums=service.mismatches.settings_checksums,
         )
 
-    async def _authenticate(self, request: web.Request) -> None:
+    async def _authenticate(self, request: web.Request) -> Identity:
         """A replica's own gateways have its credential, and get an answer in every state."""
         header, node = request.headers.get(hdrs.AUTHORIZATION), self._node
-        if verify_authorization(node.secret, header, "gateway", "replica").role == "gateway":
+        identity = verify_authorization(node.secret, header, "gateway", "replica")
+        if identity.role == "gateway":
             await node.authenticate(request, "gateway")
+        return identity
+
+    async def _read_body(self, request: web.Request) -> bytes:
+        """A body can be slow enough to outlast its sender's revocation."""
+        identity = await self._authenticate(request)
+        body = await read_large_body(request, BODY_BYTES_MAX)
+        await self._node.access.check_identity(identity)
+        return body
 
     async def _post_view(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
-        body = await read_large_body(request, BODY_BYTES_MAX)
+        body = await self._read_body(request)
         view = await self.fetch_view(msgspec.msgpack.decode(body, type=ViewRequest))
         return web.Response(body=msgspec.msgpack.encode(view))
 
     async def _post_reports(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        body = await self._read_body(request)
         try:
-            await self.submit_reports(await read_large_body(request, BODY_BYTES_MAX))
+            await self.submit_reports(body)
         except ValueError as error:
             raise RequestError(400, "invalid_batch", str(error)) from None
         return web.Response(status=204)
@@ -274,6 +282,7 @@ class GatewayRoutes:
     async def _post_status(self, request: web.Request) -> web.Response:
         identity = await self._node.authenticate(request, "gateway")
         body = await read_small_body(request, STATUS_BYTES_MAX)
+        await self._node.access.check_identity(identity)
         report = msgspec.json.decode(body, type=GatewayReport)
         self._node.gateways.observe_report(identity.name, report)
         return web.Response(status=204)

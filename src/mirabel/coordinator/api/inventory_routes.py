@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from datetime import UTC, datetime
 
 import msgspec
@@ -48,6 +49,8 @@ from mirabel.wire.operator import (
     Enrollment,
     parse_tags,
 )
+
+logger = logging.getLogger(__name__)
 
 _SUMMARIES_PER_ITERATION = 2000
 _CANCEL_PATH = "/v1/admin/cancel/{role:box|viewer|operator}/{name}"
@@ -243,16 +246,21 @@ class InventoryRoutes:
         await self._revocations.wait_for_peers()
         return create_json_reply(credential)
 
+    async def _admit_cancellation(self, request: web.Request) -> Identity:
+        """The operator's credential must not cancel the command that replaces it."""
+        is_own = request.match_info["role"] == "operator"
+        roles: tuple[Role, ...] = ("replica",) if is_own else ("operator", "replica")
+        return await self._node.admit_request(request, *roles, allows_halt=True)
+
     async def _get_credential_revision(self, request: web.Request) -> web.Response:
-        await self._node.admit_request(request, "operator", "replica", allows_halt=True)
+        await self._admit_cancellation(request)
         return create_json_reply(await self._node.access.read_revision(*_parse_identity(request)))
 
     async def _post_cancellation(self, request: web.Request) -> web.Response:
         """A cancellation is harmless at any time, so it has no precondition."""
         node = self._node
-        await node.access.confirm(
-            await node.admit_request(request, "operator", "replica", allows_halt=True)
-        )
+        await node.access.authorize_writes(identity := await self._admit_cancellation(request))
+        logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
         name, role = _parse_identity(request)
         generation = await node.access.cancel_commands(name, role)
         if role == "box":

@@ -9,11 +9,18 @@ own client can repeat it and so get the credential.
 
 import asyncio
 import contextlib
+import functools
 import hmac
 import secrets
 from typing import Literal
 
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.fences import (
+    OPERATOR_FENCE_KEYS,
+    FenceWriter,
+    confirm_operator,
+    swap_if_authorized,
+)
 from mirabel.coordinator.protocol.records import HEAD_KEY
 from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.security.credentials import (
@@ -64,8 +71,7 @@ class AccessControl:
         """
         identity = verify_authorization(self._secret, header, *roles)
         await self.check_cache()
-        if not self.is_valid(identity):
-            await self.confirm(identity)
+        await self.check_identity(identity)
         return identity
 
     async def check_cache(self) -> float:
@@ -85,6 +91,16 @@ class AccessControl:
         if not self.is_valid(identity):
             raise InvalidGenerationError(identity)
 
+    async def check_identity(self, identity: Identity) -> None:
+        """Raise if `identity` is known to be revoked. It reads only if the cache disagrees."""
+        if not self.is_valid(identity):
+            await self.confirm(identity)
+
+    async def authorize_writes(self, identity: Identity) -> None:
+        """Confirm `identity` now, and again with each write that the current task commits."""
+        await self.confirm(identity)
+        confirm_operator.set(functools.partial(self.confirm, identity))
+
     async def read_revision(self, name: str, role: Role) -> int:
         """Return a number that changes whenever `name` is enrolled or revoked."""
         entry = await self._store.read_key(get_generation_key(role, name))
@@ -100,8 +116,10 @@ class AccessControl:
             revision, stored = (entry.revision, int(entry.value)) if entry else (0, 0)
             generation = self.plan_generation("enroll", stored, revision, precondition)
             credential = issue_credential(self._secret, Identity(role, name, generation))
-            value = b"%d" % generation
-            if generation == stored or await self._store.compare_and_swap(key, revision, value):
+            changes = {key: Entry(b"%d" % generation, revision)}
+            if generation == stored or await swap_if_authorized(self._store, changes):
+                if role == "operator":
+                    await FenceWriter(self._store, OPERATOR_FENCE_KEYS).advance_fences()
                 await self.refresh_cache()
                 return credential
 
@@ -110,7 +128,7 @@ class AccessControl:
         key = get_generation_key(role, name)
         while True:
             entry = await self._store.read_key(key) or Entry(b"0", 0)
-            if await self._store.compare_and_swap(key, entry.revision, entry.value):
+            if await swap_if_authorized(self._store, {key: entry}):
                 return int(entry.value)
 
     def plan_generation(

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from mirabel.coordinator.fleet.access import AccessControl, get_generation_key
 from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry, BoxRegistry, BoxSnapshot
 from mirabel.coordinator.metadata import Entry, MetadataStore
-from mirabel.coordinator.protocol.revocations import read_revocation_marker
+from mirabel.coordinator.protocol.fences import FenceWriter, read_fences, swap_if_authorized
+from mirabel.coordinator.protocol.revocations import REVOCATIONS_KEY
 from mirabel.coordinator.rounds.commands import Precondition
 
 Tags = Mapping[str, str | None]
@@ -26,6 +27,7 @@ class BoxCommands:
         self._access = access
         self._registry = registry
         self._restored_version = restored_version
+        self._close_fence = FenceWriter(store, (REVOCATIONS_KEY,))
 
     async def read_snapshot(self, box_id: str) -> BoxSnapshot:
         return self._decode_snapshot(*(await self.read_entries(box_id)).values())
@@ -43,7 +45,9 @@ class BoxCommands:
             entry = replace(entry, restored_version=self._restored_version)
             return replace(old, generation=number, entry=entry)
 
-        return await self._run_command(box_id, tags, plan_change)
+        snapshot = await self._run_command(box_id, tags, plan_change)
+        await self._close_fence.advance_fences()
+        return snapshot
 
     async def revoke_box(self, box_id: str, precondition: Precondition) -> BoxSnapshot:
         """Replace the box's credential with one that nobody receives."""
@@ -82,9 +86,11 @@ class BoxCommands:
                 if key.startswith(REGISTRY_PREFIX) or value != entry.value
             }
             if new.entry.revoked and new.generation != old.generation:
-                changes |= await read_revocation_marker(self._store)  # fails a close in progress
+                changes |= await read_fences(self._store, [REVOCATIONS_KEY])
             revision = (
-                old.fleet_revision[1] if new == old else await self._store.swap_entries(changes)
+                old.fleet_revision[1]
+                if new == old
+                else await swap_if_authorized(self._store, changes)
             )
             if revision is not None:
                 await self._access.refresh_cache()

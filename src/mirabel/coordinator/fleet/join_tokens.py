@@ -6,7 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from mirabel.common.structs import Message
-from mirabel.coordinator.metadata import MetadataStore
+from mirabel.coordinator.metadata import Entry, MetadataStore
+from mirabel.coordinator.protocol.fences import swap_if_authorized
 from mirabel.wire.joins import TokenState
 
 TOKENS_PREFIX = "v1/join-tokens/"
@@ -48,6 +49,6 @@ async def change_token(
 ) -> StoredToken:
     while True:
         old, revision = await read_token(store, token_id)
-        content = msgspec.json.encode(new := plan_change(old))
-        if new == old or await store.compare_and_swap(TOKENS_PREFIX + token_id, revision, content):
+        entry = Entry(msgspec.json.encode(new := plan_change(old)), revision)
+        if new == old or await swap_if_authorized(store, {TOKENS_PREFIX + token_id: entry}):
             return new

@@ -28,6 +28,8 @@ from mirabel.wire.manifest import ABSENT_ID_COUNT_MAX, Manifest, RejectedUpdate
 
 logger = logging.getLogger(__name__)
 
+GUARD_ATTEMPTS_MAX = 20  # a change of any other box's credential also fails the swap
+
 Absences = dict[str, tuple[str, ...]]  # box ids by reason
 # From a round, its base version and its uploaders to `absent` and `previously_absent`.
 ListAbsences = Callable[[int, int, Collection[str]], tuple[Absences, Absences]]
@@ -98,8 +100,12 @@ class Committer:
             remaining_s=max(remaining_s - elapsed_s, self.round_period_s / 2),
             task_weights=last.task_weights,
         )
-        if not await self.store.swap_head(revision, successor, guard):
-            return False
+        attempt_count = 1
+        while not await self.store.swap_head(revision, successor, guard):
+            is_overtaken = self.view.get_head().sequence != head.sequence
+            if read_guard is None or is_overtaken or attempt_count == GUARD_ATTEMPTS_MAX:
+                return False
+            guard, attempt_count = await read_guard(), attempt_count + 1
         logger.info(
             "round_decided",
             extra={

@@ -8,6 +8,7 @@ import msgspec
 
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.failures import FailureTracker
+from mirabel.coordinator.protocol.fences import swap_if_authorized
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
 
@@ -112,7 +113,7 @@ class HeadStore:
         deadline = loop.time() + head.remaining_s
         for attempt in range(SWAP_ATTEMPTS_MAX):
             try:
-                revision = await self._metadata.swap_entries(entries)
+                revision = await swap_if_authorized(self._metadata, entries)
             except MetadataUnavailableError:
                 continue
             if revision is not None:

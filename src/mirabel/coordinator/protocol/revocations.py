@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.fences import read_fences
 from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 
-# Each revocation writes this key in its transaction. Only the revision has a meaning.
+# The fence of a close. `revoke` writes it in its transaction, and `enroll` before it returns.
 REVOCATIONS_KEY = "revocations"
 
 
@@ -17,11 +18,6 @@ class Generations(Protocol):
         """Update the cache from a read that starts after this call."""
 
     def get_box_generation(self, box_id: str) -> int: ...
-
-
-async def read_revocation_marker(metadata: MetadataStore) -> dict[str, Entry]:
-    """Return the part of a `swap_entries` that conflicts with any later revocation."""
-    return {REVOCATIONS_KEY: await metadata.read_key(REVOCATIONS_KEY) or Entry(b"0", 0)}
 
 
 @dataclass(frozen=True)
@@ -42,7 +38,7 @@ class Revocations:
     async def read_guard(self, entries: Iterable[UploadEntry]) -> dict[str, Entry]:
         """Return a marker that is unchanged only while every one of `entries` is valid."""
         with _convert_errors():
-            marker = await read_revocation_marker(self.metadata)
+            marker = await read_fences(self.metadata, [REVOCATIONS_KEY])
             await self.generations.refresh_cache()
         if not all(map(self.is_valid, entries)):
             raise UnavailableError("a box was revoked during the close")

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from mirabel.cluster.backups import read_coordinator_configs
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import BoxNode, FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
