@@ -1,7 +1,7 @@
 """Have a released version write one of everything that it stores, for tests/compatibility.
 
 Usage: PYTHONPATH=RELEASE_CHECKOUT/src:$PWD python tools/write_release_fixture.py OUTPUT.tar.xz
-It imports the modules of the newest release, 0.4.0, and needs GNU tar and the oldest supported
+It imports the modules of the newest release, 0.5.0, and needs GNU tar and the oldest supported
 etcd series. The keys in the archive protect nothing.
 """
 
@@ -12,7 +12,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -25,10 +24,11 @@ from mirabel.cluster.local import LocalCluster
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning.datasets.datasets import read_dataset
+from mirabel.learning.datasets.datasets import read_dataset, write_dataset
 from mirabel.learning.exchange.updates import TrainingRecord, create_random_update, encode_update
 from mirabel.learning.model.model import load_model
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
+from tests.support import detection
 
 SCENARIO = """
 name = "fixture"
@@ -65,22 +65,12 @@ def request_answer(box_url):
         return {"request": request, "reply": json.load(response)}
 
 
-def request_refusal(box_url):
-    """The box records the id of a request that it refuses."""
-    tensor = {"name": "image", "datatype": "UINT8", "shape": IMAGE.shape, "data": [0]}
-    body = json.dumps({"id": "refused-frame", "inputs": [tensor]}).encode()
-    try:
-        urllib.request.urlopen(f"{box_url}/v2/models/left/infer", body).close()
-    except urllib.error.HTTPError:
-        return
-    sys.exit("the box answered a tensor that has too few values")
-
-
 async def send_upload(config, box_id, credential, state, payload):
     upload = Upload(state.round, box_id, state.model.version, compute_digest(payload), payload)
     async with create_session(None) as session:
         client = CoordinatorClient(session, [config.address.url], credential)
-        return await client.upload_update(upload)
+        await client.upload_update(upload)  # the receipt follows the commit
+    return {"round": upload.round, "box_id": box_id}
 
 
 def commit_variant(client, config, box_ids):
@@ -149,6 +139,50 @@ def write_pair(root):
     (fleet / "scenario.json").unlink()
 
 
+def write_rollout(root):
+    """Write a fleet with a join token, a box that joined with it, and a running rollout."""
+    directory = root / "rollout"
+    fleet = run_scenario(directory, 1, "--model", PERCEPTRON)
+    fleet_option = ("--data-dir", "fleet")
+    with LocalCluster(fleet) as cluster:
+        client, url = cluster.create_operator_client(), cluster.read_nodes().coordinators[0].url
+        client.freeze_fleet()
+        run_command(
+            directory,
+            *("join-token", "--uses", 3, "--expires-in", "366d", "--tag", "depot=south"),
+            *("--accept-small-steps", "-o", "join-token", *fleet_option),
+        )
+        run_command(
+            directory,
+            *(
+                "join",
+                url,
+                "--token-file",
+                "join-token",
+                "--id",
+                "joined",
+                "--output-dir",
+                "joined",
+            ),
+        )
+        run_command(
+            directory, "publish", "../wider.safetensors", "--stages=50%,100%", *fleet_option
+        )
+        time.sleep(3)  # the boxes install it
+        expected = {
+            "state": client.freeze_fleet(),
+            "shares_small_steps": client.read_small_steps().shares_small_steps,
+            "tokens": json.loads(
+                run_command(directory, "join-token", "--list", "--json", *fleet_option)
+            ),
+        }
+        run_command(directory, "backup", "backup.zip", *fleet_option)
+    (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
+    shutil.rmtree(fleet / "logs")
+    shutil.rmtree(directory / "results")
+    (fleet / "scenario.json").unlink()
+
+
 def write_fleet(root, name, coordinator_count, trains_scales=False):
     """The fleet that trains scales has no variants, and its revocation follows its backup.
 
@@ -190,7 +224,6 @@ def write_fleet(root, name, coordinator_count, trains_scales=False):
             ),
             "answers": [request_answer(box.url) for box in cluster.read_nodes().boxes],
         }
-        request_refusal(cluster.read_nodes().boxes[0].url)
         replaced_viewer = client.issue_viewer_credential()
         run_command(directory, "backup", "backup.zip", "--data-dir", fleet)
         expected["viewers"] = [client.issue_viewer_credential(), replaced_viewer]
@@ -226,6 +259,19 @@ def write_int8_model(root, name, factory):
     np.save(root / f"{name}-answers.npy", prepared.predict_all(data.inputs[:32]))
 
 
+def write_detection_model(root):
+    write_dataset(root / "detection.npz", detection.SPEC, detection.create_frames(100, 0))
+    run_command(
+        root,
+        *("fit", "--dataset", "detection.npz", "--model", detection.FACTORY),
+        *("-o", "detection.safetensors", "--precision", "fp32"),
+    )
+    spec, data = read_dataset(root / "detection.npz")
+    model = load_model(msgspec.structs.replace(spec, factory=detection.FACTORY))
+    prepared = model.prepare(model.deserialize((root / "detection.safetensors").read_bytes()))
+    np.save(root / "detection-answers.npy", prepared.predict_all(data.inputs[:8]))
+
+
 def write_models(root):
     """Write the datasets, a model with one more task, and INT8 models with their answers."""
     # Uniform quadrants are easy to learn. The commands refuse a model that is near chance.
@@ -255,10 +301,12 @@ def main():
     with tempfile.TemporaryDirectory() as name:
         root = Path(name)
         write_models(root)
+        write_detection_model(root)
         write_fleet(root, "replicated", 3)
         write_fleet(root, "single", 1)
         write_fleet(root, "anchored", 1, trains_scales=True)
         write_pair(root)
+        write_rollout(root)
         options = ["--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz"]
         subprocess.run(
             ["tar", "--create", *options, "--file", output_file, "."], cwd=root, check=True

@@ -1,4 +1,4 @@
-"""Boxes of the previous release, from this repository's history, beside today's coordinators."""
+"""Boxes of earlier releases, from this repository's history, beside today's coordinators."""
 
 import contextlib
 import json
@@ -20,7 +20,7 @@ from mirabel.cluster.publishing import change_rollout, publish_model
 from tests.support.clusters import create_plan
 from tests.support.waiting import wait_until
 
-PREVIOUS_RELEASE, PREVIOUS_COMMIT = "0.4.0", "eedcd8e"
+RELEASE_COMMITS = {"0.4.0": "eedcd8e", "0.5.0": "b5ad113e"}
 # The previous release runs this, so every node has the files that an upgrade finds.
 PROVISIONING_SCRIPT = """
 from pathlib import Path
@@ -44,15 +44,16 @@ for name in sys.argv[1:]:
 """
 
 
-def extract_previous_release(directory):
+def extract_previous_release(directory, release="0.4.0"):
     """Return the options with which `subprocess` runs it."""
-    command = ["git", "-c", "safe.directory=*", "archive", PREVIOUS_COMMIT, "src", "tests/support"]
+    paths = ("src", "tests/support")
+    command = ["git", "-c", "safe.directory=*", "archive", RELEASE_COMMITS[release], *paths]
     archive = subprocess.check_output(command, cwd=Path(__file__).parents[2])
     directory.mkdir()
     subprocess.run(["tar", "--extract"], input=archive, cwd=directory, check=True)
-    metadata_file = directory / f"src/mirabel-{PREVIOUS_RELEASE}.dist-info/METADATA"
+    metadata_file = directory / f"src/mirabel-{release}.dist-info/METADATA"
     metadata_file.parent.mkdir()
-    metadata_file.write_text(f"Name: mirabel\nVersion: {PREVIOUS_RELEASE}\n")
+    metadata_file.write_text(f"Name: mirabel\nVersion: {release}\n")
     return {"cwd": directory, "env": os.environ | {"PYTHONPATH": str(directory / "src")}}
 
 
@@ -91,8 +92,9 @@ def send_labelled_frames(config_file):
 
 @pytest.mark.cluster
 @pytest.mark.untimed
-def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_path):
-    options, fleet = extract_previous_release(tmp_path / "previous"), tmp_path / "fleet"
+@pytest.mark.parametrize("release", RELEASE_COMMITS)
+def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_path, release):
+    options, fleet = extract_previous_release(tmp_path / "previous", release), tmp_path / "fleet"
     subprocess.run([sys.executable, "-c", PROVISIONING_SCRIPT], check=True, **options)
     (fleet / "boxes").mkdir()  # `LocalCluster` starts only what is in `nodes`
     config_files = [
@@ -119,7 +121,7 @@ def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_pa
         restored_version = client.roll_back(1).model.version
         wait_until(lambda: read_oldest_version() >= restored_version)
         versions = {box.id: box.software_version for box in client.list_boxes()}
-        assert versions == dict.fromkeys(box_ids, PREVIOUS_RELEASE)
+        assert versions == dict.fromkeys(box_ids, release)
 
         def has_canary_on(box_count):
             read_oldest_version()
@@ -137,8 +139,9 @@ def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_pa
         wait_until(lambda: read_oldest_version() >= withdrawn_version)
 
 
-def test_previous_release_reads_the_box_configuration_of_a_new_fleet(tmp_path):
-    options, fleet = extract_previous_release(tmp_path / "previous"), tmp_path / "fleet"
+@pytest.mark.parametrize("release", RELEASE_COMMITS)
+def test_previous_release_reads_the_box_configuration_of_a_new_fleet(tmp_path, release):
+    options, fleet = extract_previous_release(tmp_path / "previous", release), tmp_path / "fleet"
     with PortReservation() as ports:
         provision_fleet(fleet, create_plan(tmp_path, ports, box_count=1, tls=True), bootstrap=True)
     # `enroll` writes the template's settings with the same encoder.

@@ -28,6 +28,7 @@ from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest
 from mirabel.wire.manifest import Manifest
 from tests.compatibility import backbones
+from tests.support import detection
 from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 
@@ -45,7 +46,7 @@ def move_to_free_ports(fleet, ports):
         path.write_text(text)
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def root(tmp_path_factory, request):
     tmp_path = tmp_path_factory.mktemp("release")
     # etcd's files name their ports, so simultaneous test runs take turns.
@@ -124,10 +125,10 @@ def declare_unique_request_ids(config_file):
     config_file.write_text(text.replace("[server]\n", "[server]\nunique_request_ids = true\n"))
 
 
-def post_label(cluster, request_id):
+def post_label(cluster, frame_name):
     box = cluster.read_nodes().boxes[0]
     credential = cluster.layout.get_config_file(box.id).with_name("label-credential").read_text()
-    body = json.dumps({"labels": [{"id": request_id, "label": "grey"}]}).encode()
+    body = json.dumps({"labels": [frame_name | {"label": "grey"}]}).encode()
     headers = {"Authorization": f"Bearer {credential.strip()}"}
     with urllib.request.urlopen(
         urllib.request.Request(f"{box.url}/v1/labels", body, headers)
@@ -137,22 +138,28 @@ def post_label(cluster, request_id):
 
 def assert_fleet_resumes(root, name):
     expected = read_expected(root / name)
-    if "answers" in expected:  # its stored frame has no token
+    reply = expected["answers"][0]["reply"] if "answers" in expected else {}
+    token = reply.get("parameters", {}).get("label_token")  # since 0.5.0
+    if reply and not token:
         declare_unique_request_ids(root / name / "fleet/nodes/box-0000/config.toml")
     with LocalCluster(root / name / "fleet") as cluster:
         assert_history_and_credentials(cluster, expected)
-        if "answers" in expected:
-            assert post_label(cluster, "stored-frame")["accepted"] == 1
+        if reply:
+            frame_name = {"token": token} if token else {"id": reply["id"]}
+            assert post_label(cluster, frame_name)["accepted"] == 1
         assert assert_same_answers(cluster, expected) == {expected["state"]["model"]["version"]}
         client, receipt = cluster.create_operator_client(), expected["receipt"]
         client.resume_fleet()
         manifest = wait_until(lambda: client.list_manifests(receipt["round"] - 1))[0]
         listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
-        assert listed.count(receipt["box_id"]) == 1
-        assert [item.model_digest for item in manifest.variants] == [
+        if "digest" in receipt:  # since 0.5.0, only a box stores an update of an open round
+            assert listed.count(receipt["box_id"]) == 1
+        # The stored update of a box with an alarm may found another.
+        variants = [x for x in manifest.variants if x.created_version <= manifest.base_version]
+        assert [item.model_digest for item in variants] == [
             item["digest"] for item in expected["state"]["model"].get("variants", ())
         ]
-        if manifest.variants:  # the canary has a task that only the stored gate data has labels for
+        if variants:  # the canary has a task that only the stored gate data has labels for
             assert "top" in promote_canary(client, force=True).gate_accuracies
         version, digest = list(expected["digests"].items())[1]
         # A download checks each file's digest, and folds scales into their base.
@@ -183,7 +190,7 @@ def test_backup_restores(root):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("root", ["0.3.0", "0.4.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_fleet_that_trains_scales_resumes_and_restores(root):
     fleet = shutil.copytree(root / "anchored/fleet", root / "anchored/restored")
     assert list(fleet.glob("data/box-0000/models/*.base"))
@@ -192,7 +199,7 @@ def test_fleet_that_trains_scales_resumes_and_restores(root):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("root", ["0.4.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.4.0", "0.5.0"], indirect=True)
 def test_fleet_of_two_boxes_resumes_and_its_boxes_get_later_versions(root):
     expected = read_expected(root / "pair")
     with LocalCluster(root / "pair/fleet") as cluster:
@@ -216,6 +223,30 @@ def test_fleet_of_two_boxes_gives_no_new_box_its_steps_by_default(root):
         assert client.read_small_steps().shares_small_steps
 
 
+@pytest.mark.cluster
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("root", ["0.5.0"], indirect=True)
+def test_fleet_keeps_its_rollout_its_join_token_and_its_joined_box(root, is_restored):
+    directory, expected = root / "rollout", read_expected(root / "rollout")
+    fleet = shutil.copytree(directory / "fleet", directory / f"fleet-{is_restored}")
+    if is_restored:
+        shutil.rmtree(fleet / "data")
+        backup_file = directory / "backup.zip"
+        invoke_command("restore", "--no-other-records", backup_file, "--data-dir", fleet)
+    with LocalCluster(fleet) as cluster:
+        client = cluster.create_operator_client()
+        rollout = msgspec.to_builtins(client.freeze_fleet().rollout)
+        for key in ("digest", "stages", "stage_index", "salt", "position_max", "state"):
+            np.testing.assert_equal(rollout[key], expected["state"]["rollout"][key])
+        assert client.read_small_steps().shares_small_steps == expected["shares_small_steps"]
+        [token] = json.loads(invoke_command("join-token", "--list", "--json", "--data-dir", fleet))
+        for key in ("id", "remaining_uses", "expires_at", "tags", "box_ids"):
+            assert token[key] == expected["tokens"][0][key]
+        credential = (directory / "joined/credential").read_text().strip()
+        joined = OperatorClient(cluster.layout.operator_config_file, credential=credential)
+        assert joined.send_with_failover("GET", "/v1/model")
+
+
 def test_box_keeps_its_labels_and_its_update(root):
     data_dir, expected = root / "unstarted/data/box-0000", read_expected(root / "single")
     records = LabelLogReader(data_dir).read_records()
@@ -223,7 +254,7 @@ def test_box_keeps_its_labels_and_its_update(root):
     assert Outbox(data_dir).read_upload().digest == expected["outbox_digest"]
 
 
-@pytest.mark.parametrize("root", ["0.2.0", "0.3.0", "0.4.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_box_keeps_its_record_of_served_versions(root):
     output = invoke_command("served", root / "unstarted/nodes/box-0000/config.toml", "--json")
     expected = read_expected(root / "single")["served"]
@@ -239,14 +270,23 @@ def assert_same_int8_answers(root, name, factory):
     np.testing.assert_allclose(prepared.predict_all(data.inputs[:32]), expected, 1e-4, 1e-4)
 
 
-@pytest.mark.parametrize("root", ["0.2.0", "0.3.0", "0.4.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_int8_model_file_gives_the_same_answers(root):
     assert_same_int8_answers(root, "int8", "create_backbone")
 
 
-@pytest.mark.parametrize("root", ["0.4.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.4.0", "0.5.0"], indirect=True)
 def test_int8_residual_network_gives_the_same_answers(root):
     assert_same_int8_answers(root, "int8-residual", "create_residual_backbone")
+
+
+@pytest.mark.parametrize("root", ["0.5.0"], indirect=True)
+def test_detection_model_and_dataset_give_the_same_answers(root):
+    spec, data = read_dataset(root / "detection.npz")
+    model = load_model(msgspec.structs.replace(spec, factory=detection.FACTORY))
+    prepared = model.prepare(model.deserialize((root / "detection.safetensors").read_bytes()))
+    expected = np.load(root / "detection-answers.npy")
+    np.testing.assert_allclose(prepared.predict_all(data.inputs[:8]), expected, 1e-4, 1e-4)
 
 
 def test_model_file_and_dataset_create_a_fleet(root):
