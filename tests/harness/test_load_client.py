@@ -156,7 +156,7 @@ def test_silent_server_gets_few_new_connections_and_a_late_one_none(exchange, mo
         assert server.recv(9) == b"9"
         now_ns += 1001
         client.poll_replies()
-    assert statuses == {0: 200, 7: STATUS_NO_CONNECTION, 8: STATUS_NO_CONNECTION}
+    assert statuses == {0: 200, 7: STATUS_NO_REPLY, 8: STATUS_NO_REPLY}
     now_ns += 900_000_000
     send_requests([10])
     assert (len(endpoint.descriptors), client.pending_count) == (7, 8)

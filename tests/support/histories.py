@@ -93,11 +93,14 @@ class HistoryBuilder:
             for name in replica_ids
         ]
 
-    def add_poll(self, time_s, replica_id, version, stored_versions, ready=True, duration_s=0.01):
+    def add_poll(
+        self, time_s, replica_id, version, stored_versions, ready=True, duration_s=0.01, **changes
+    ):
+        fleet = FleetState(version, 10.0, False, ModelPointer(version, create_digest(version)))
         status = ReplicaStatus(
             id=replica_id,
             ready=ready,
-            fleet=FleetState(version, 10.0, False, ModelPointer(version, create_digest(version))),
+            fleet=msgspec.structs.replace(fleet, **changes),
             stored_models=tuple(map(create_digest, stored_versions)),
         )
         self.events.append(
@@ -113,7 +116,8 @@ class HistoryBuilder:
             self.add_manifest(time_s, manifest)
             self.add_manifest(1000, manifest, final=True)
             for replica_id in REPLICA_IDS:
-                self.add_poll(time_s + 0.1, replica_id, manifest.version, [manifest.version])
+                version, open_round = manifest.version, manifest.round + 1
+                self.add_poll(time_s + 0.1, replica_id, version, [version], round=open_round)
 
     def write_history(self):
         create_history(self.directory, self.run)

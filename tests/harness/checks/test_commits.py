@@ -108,6 +108,32 @@ def test_a_cluster_that_stays_stuck_after_its_faults_is_caught(history, fault_en
     assert history.count_violations() == violations
 
 
+@pytest.mark.parametrize(
+    ("fault", "delays_s", "violations"),
+    [
+        pytest.param(None, (14, 0.5), {}, id="within the limit"),
+        pytest.param(None, (16, 0.5), {"rounds_stalled": 1}, id="the first round"),
+        pytest.param(None, (0.5, 16), {"rounds_stalled": 1}, id="a later round"),
+        pytest.param((1, 2), (0.5, 16), {"rounds_stalled": 1}, id="long after a fault"),
+        pytest.param((57, 58), (0.5, 16), {"rounds_stalled": 1}, id="before a fault"),
+        pytest.param((30, 31), (0.5, 16), {}, id="across a fault"),
+    ],
+)
+def test_every_stall_outside_a_fault_is_caught(history, fault, delays_s, violations):
+    if fault:
+        history.add_injection("pause", *fault, (), target="coordinator")
+    history.add_poll(0, REPLICA_IDS[0], 1, [1])
+    history.add_rounds(*(create_manifest(n, commit_delay_s=s) for n, s in enumerate(delays_s, 1)))
+    assert history.count_violations() == violations
+
+
+@pytest.mark.parametrize(("frozen", "violations"), [(True, {}), (False, {"rounds_stalled": 1})])
+def test_a_frozen_fleet_has_not_stalled(history, frozen, violations):
+    for time_s in range(0, 60, 5):
+        history.add_poll(time_s, REPLICA_IDS[0], 1, [1], frozen=frozen)
+    assert history.count_violations() == violations
+
+
 def test_a_variant_must_be_on_a_majority_and_in_every_replicas_pointer(history):
     variant = VariantRecord(variant=1, created_version=2, model_digest=create_digest(50))
     history.add_rounds(create_manifest(1, variants=(variant,)))  # the polls show only version 2

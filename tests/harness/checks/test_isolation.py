@@ -163,3 +163,15 @@ def test_coordinator_fault_that_blocks_no_boot_omits_no_box(history):
     history.add_injection("pause", 13, 18, target="trainer")
     history.add_requests(TIMES_S, status=np.where(TIMES_S < 18, 503, 200))
     assert len(get_finding(history).violations) == 1
+
+
+@pytest.mark.parametrize("status", [504, 0])
+@pytest.mark.parametrize("is_exempt", [False, True])
+def test_a_miss_with_no_known_cause_leaves_the_promise_untested(history, status, is_exempt):
+    """A trainer can block the servers of other boxes, which no comparison within one box shows."""
+    add_trainer_state(history, "faulted")
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS)
+    history.add_requests(30, box_index=1, status=status)
+    if is_exempt:
+        history.add_injection("pause", 29, 31, (1,))
+    assert get_finding(history).exercised == is_exempt

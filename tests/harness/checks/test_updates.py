@@ -100,3 +100,21 @@ def test_updates_must_match_the_variants(history, counted_variants, canary_tag, 
     )
     history.add_rounds(create_manifest(1), create_manifest(2, updates=updates, variants=(variant,)))
     assert history.count_violations("P4") == expected
+
+
+@pytest.mark.parametrize("has_receipt", [False, True])
+@pytest.mark.parametrize(
+    ("counted_variants", "is_violation"), [((0,), True), ((0, 1), True), ((), True), ((1,), False)]
+)
+def test_only_a_round_that_steps_variants_alone_may_reject_an_update_after_the_gate(
+    history, counted_variants, is_violation, has_receipt
+):
+    updates = tuple(CountedUpdate(f"box-000{n + 1}", "digest", 1, n) for n in counted_variants)
+    variant = VariantRecord(variant=1, created_version=2, model_digest=create_digest(50))
+    rejected = (RejectedUpdate("box-0000", "after_gate"),)
+    history.add_manifest(
+        20, create_manifest(1, updates=updates, rejected=rejected, variants=(variant,))
+    )
+    if has_receipt:
+        history.add_receipt(1, "box-0000", UPDATE.digest)
+    assert history.count_violations("P4") == ({"rejected_after_gate": 1} if is_violation else {})

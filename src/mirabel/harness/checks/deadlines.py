@@ -71,6 +71,10 @@ class DeadlineChecker:
         counts = self._exempt_counts[list(outcomes)].sum(axis=0)
         return {cause: int(counts[index]) for index, cause in enumerate(CAUSES) if counts[index]}
 
+    def count_unexempted(self) -> int:
+        """Count the late, lost and unreachable requests that no fault exempts."""
+        return sum(counter.count for counter in self._violations.values())
+
     def build_finding(self, timeline: Timeline) -> Finding:
         counters = (*self._violations.values(), self._unexpected, self._uncommitted)
         evidence = f"{self._request_count:,} requests"

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.harness.checks.exemptions import CAUSES
-from mirabel.harness.checks.findings import Finding, collect_violations
+from mirabel.harness.checks.findings import Finding, collect_violations, format_count
 from mirabel.harness.checks.progress import BLOCKING_KINDS
 from mirabel.harness.history.events import ComputeSample, EventLog, Injection
 from mirabel.harness.history.requests import Outcome
@@ -83,7 +83,8 @@ def compare_trainer_states(events: EventLog, timeline: Timeline) -> dict[str, Co
     return {state: value for state, value in comparisons.items() if value is not None}
 
 
-def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding:
+def check_isolation(run: RunInfo, comparisons: dict[str, Comparison], miss_count: int) -> Finding:
+    """`miss_count` requests were late or lost with no exemption, perhaps behind some trainer."""
     cases, evidence, conclusive_states = [], [], set(comparisons)
     latency_limit_ms = run.deadline_ms * LATENCY_SHIFT_DEADLINE_FRACTION
     for state, result in comparisons.items():
@@ -104,6 +105,9 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
                 conclusive_states.discard(state)
         evidence.append(description + ("" if state in conclusive_states else ", inconclusive"))
     summary = "; ".join(evidence) or "no box had comparable seconds in two trainer states"
+    if miss_count:
+        conclusive_states.clear()
+        summary += f"; training may have caused {format_count(miss_count, 'missed deadline')}"
     return Finding("P5", summary, collect_violations("P5", cases), bool(conclusive_states))
 
 

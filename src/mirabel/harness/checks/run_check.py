@@ -63,7 +63,7 @@ def check_run(directory: Path) -> CheckedRun:
             check_commits(run, events),
             version_order.build_finding(),
             check_updates(run, events),
-            check_isolation(run, comparisons),
+            check_isolation(run, comparisons, deadlines.count_unexempted()),
             generator.build_finding(files),
         ],
         misses_by_cause=deadlines.count_exempt(Outcome.LATE, Outcome.LOST),

@@ -4,12 +4,10 @@ import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
-from mirabel.coordinator.protocol.stable_step import AFTER_GATE_REASON
 from mirabel.harness.checks.acceptances import check_acceptances
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
 from mirabel.harness.history.events import EventLog, ReceiptObservation
 from mirabel.harness.history.run import RunInfo
-from mirabel.learning.policy.policies import split_policy
 from mirabel.wire.boxes import Receipt
 from mirabel.wire.manifest import Manifest
 
@@ -27,16 +25,18 @@ _VARIANT_REASONS = {
     "too_few_contributors",
     "step_failed",
 }
+_AFTER_GATE_REASON = "after_gate"  # of an update of the stable model
 
 
 def check_updates(run: RunInfo, events: EventLog) -> Finding:
     manifests = [event.manifest for event in events.get_first_manifests().values()]
     receipts = list(dict.fromkeys(event.receipt for event in events.get_events(ReceiptObservation)))
     # The simulator's oracle trains centrally, so its versions change with no update.
-    is_central = run.mode == "simulated" and split_policy(run.policy)[0] == "oracle"
+    is_central = run.mode == "simulated" and run.policy.partition(",")[0] == "oracle"
     cases = [
         *_check_uniqueness(manifests),
         *_check_receipts(manifests, receipts),
+        *_check_gate_rejections(manifests),
         *check_acceptances(run, events),
         *(() if is_central else _check_variants(manifests)),
         *_check_weights(manifests, run.task_names),
@@ -103,10 +103,23 @@ def _check_receipts(manifests: Sequence[Manifest], receipts: Sequence[Receipt]) 
         elif key not in digests:
             manifest = committed.get(receipt.round)
             is_excused = manifest and manifest.variants and rejected[key] in _VARIANT_REASONS
-            if manifest and not is_excused and rejected[key] != AFTER_GATE_REASON:
+            if manifest and not is_excused and rejected[key] != _AFTER_GATE_REASON:
                 yield "receipt_not_counted", f"{subject}, which committed and rejected it"
         elif digests[key] != receipt.digest:
             yield "different_update_counted", f"{subject}, which lists another digest for it"
+
+
+def _check_gate_rejections(manifests: Sequence[Manifest]) -> Iterator[Case]:
+    """Only a round that steps variants, and not the stable model, may skip the latter's gate."""
+    for manifest in manifests:
+        trained = {update.variant for update in manifest.updates}
+        for item in manifest.rejected if 0 in trained or not trained else ():
+            if item.reason == _AFTER_GATE_REASON:
+                yield (
+                    "rejected_after_gate",
+                    f"round {manifest.round} rejects the update of {item.box_id} as {item.reason}, "
+                    f"although it counts updates of {'the stable' if trained else 'no'} model",
+                )
 
 
 def _check_weights(manifests: Sequence[Manifest], task_names: Sequence[str]) -> Iterator[Case]:

@@ -102,7 +102,7 @@ class HttpClient:
     ) -> None:
         """With the duration `deadline_ns`, a request to a late server may wait for a connection.
 
-        The newest that waits is sent first, and one that reaches its deadline fails unsent.
+        The newest that waits is sent first, and one that reaches its deadline gets no reply.
         """
         if idle := endpoint.idle_connections:
             connection = idle.pop()
@@ -154,7 +154,7 @@ class HttpClient:
         for endpoint, requests in list(self._waiting.items()):
             while requests and now_ns - requests[0].since_ns > requests[0].deadline_ns:
                 request = requests.popleft()
-                request.handler(request.context, STATUS_NO_CONNECTION, b"", now_ns)
+                request.handler(request.context, STATUS_NO_REPLY, b"", now_ns)
             while requests and (endpoint.idle_connections or self._may_connect(endpoint, now_ns)):
                 if not endpoint.idle_connections:
                     endpoint.idle_connections.append(self._connect(endpoint))
