@@ -83,6 +83,52 @@ def test_only_a_stall_of_the_servers_own_core_explains_a_late_reply(stalled_core
     assert len(list_disturbances(history, "box", [request])) == is_excused
 
 
+def judge_request(stall_lines=(), client_lag_s=0.0, timely_count=0, **fields):
+    """Return the broken rules of a history with one request, which box 0 got at 10 s."""
+    stalls = parse_stalls(["box:migration 0 0.01 0", *stall_lines])
+    stalls += [Stall("client", 10, 10 + client_lag_s, client_lag_s)]
+    request = Inference("", "box", "task", [0], True, **{"sent_s": 10, "status": 200} | fields)
+    timely = Inference("", "box", "task", [0], True, sent_s=1, received_s=1.1, status=200)
+    check_deadlines(
+        History(3, Traffic([request, *[timely] * timely_count], [], stalls)), {}, result := Result()
+    )
+    return [*result.violations]
+
+
+@pytest.mark.parametrize(
+    ("source", "is_excused"),
+    [
+        ("migration_entry_wait_on_locked", True),
+        ("run_queue", False),  # behind the box's own processes
+        ("jbd2_log_wait_commit", False),  # an fsync
+        ("rwsem_down_write_slowpath", False),  # a lock that a trainer holds
+        ("0", False),
+    ],
+)
+def test_a_wait_that_the_product_can_cause_explains_no_late_reply(source, is_excused):
+    rules = judge_request([f"box:{source} 10 10.2 0.2"], received_s=10.25)
+    assert rules == ([] if is_excused else ["P1 late"])
+    history = History(3, Traffic([], [], parse_stalls([f"box:{source} 10 10.2 0.2"])))
+    assert len(list_disturbances(history, "box", [])) == is_excused
+
+
+@pytest.mark.parametrize(("status", "received_s"), [(504, 10.14), (200, 10.151)])
+@pytest.mark.parametrize(("stall_s", "rules"), [(0.015, ["P1 late"]), (0.025, [])])
+def test_a_stall_within_the_boxes_margin_explains_no_late_reply(status, received_s, stall_s, rules):
+    lines = [f"core 10 {10 + stall_s} 0"]
+    assert judge_request(lines, status=status, received_s=received_s) == rules
+
+
+@pytest.mark.parametrize(("timely_count", "rules"), [(999, ["load client_lagged"]), (10_000, [])])
+def test_the_clients_lag_may_hide_only_a_few_late_replies(timely_count, rules):
+    assert judge_request((), 0.1, timely_count, received_s=10.2) == rules
+
+
+@pytest.mark.parametrize(("connect_s", "rules"), [(0.1, []), (0.2, ["P1 slow_connection"])])
+def test_a_connection_has_a_deadline_of_its_own(connect_s, rules):
+    assert judge_request(received_s=10.1, connect_s=connect_s) == rules
+
+
 def test_the_watcher_reports_the_core_of_a_server(tmp_path, monkeypatch, capsys):
     box = {"id": "box", "pids": [os.getpid()], "server_pid": threading.get_native_id()}
     (nodes_file := tmp_path / "cluster.json").write_text(json.dumps({"boxes": [box]}))

@@ -26,6 +26,7 @@ class Inference(Struct, gc=False):
     json_style: str = "compact"  # or "spaced", "nested", "float", or "out_of_range" if malformed
     pipeline: int | None = None  # requests with one number shared one connection, in list order
     sent_s: float = 0.0
+    connect_s: float = 0.0  # how long it waited for a new connection, before `sent_s`
     received_s: float = 0.0
     status: int = NO_REPLY
     error: str = ""
@@ -40,6 +41,10 @@ class Inference(Struct, gc=False):
     @property
     def latency_s(self) -> float:
         return self.received_s - self.sent_s
+
+    def record_connection(self, now_s: float) -> None:
+        """A request cannot reach its box before the connection's handshakes have ended."""
+        self.connect_s, self.sent_s = now_s - self.sent_s, now_s
 
 
 class LabelPost(Struct):
@@ -101,12 +106,22 @@ class BoxDisk(Struct):
 
 
 class Stall(Struct):
-    """Within this interval, the host withheld the CPU or the disk for `duration_s`."""
+    """Within this interval, a process waited for `duration_s`."""
 
     source: str  # "client", or a box's id, a colon, and what its server waited for
     start_s: float
     end_s: float
     duration_s: float
+
+    def is_external_to(self, box_id: str) -> bool:
+        """Return whether it can delay that box's replies, and the product cannot have caused it.
+
+        The product's own processes, locks and I/O also make a server wait in the run queue or in
+        the kernel. They neither stop a watcher of the highest priority, nor migrate pages.
+        """
+        owner, _, cause = self.source.partition(":")
+        is_host = cause == "core" or "migration_entry_wait" in cause
+        return self.source == "client" or (owner == box_id and is_host)
 
 
 class Fault(Struct):

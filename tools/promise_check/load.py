@@ -254,7 +254,7 @@ class BoxClient:
             async with asyncio.timeout(_REPLY_TIMEOUT_S):
                 reader, writer = await self._open_connection()
                 for request in requests if self._tls_context else ():
-                    request.sent_s = time.monotonic()  # as in `restart_deadline`
+                    request.record_connection(time.monotonic())
                 with contextlib.closing(writer):
                     writer.write(data)
                     for request in requests:
@@ -287,7 +287,8 @@ class BoxClient:
 
         async def write_requests(writer: asyncio.StreamWriter) -> None:
             while request := await unsent.get():
-                request.pipeline, request.sent_s = pipeline, time.monotonic()
+                request.pipeline = pipeline
+                request.record_connection(time.monotonic())
                 requests.append(request)
                 unanswered.put_nowait(request)
                 if not writer.is_closing():
@@ -388,9 +389,8 @@ class BoxClient:
 
 
 async def restart_deadline(_session: object, context: SimpleNamespace, _details: object) -> None:
-    """A request cannot reach its box before the TLS handshake has ended."""
     if request := context.trace_request_ctx:
-        request.sent_s = time.monotonic()
+        request.record_connection(time.monotonic())
 
 
 async def record_traffic(nodes_file: Path, seed: int, options: list[str]) -> Traffic:

@@ -17,6 +17,7 @@ from tools.promise_check.history import (
     LabelBatch,
     LabelPost,
     Manifest,
+    Stall,
     StoredUpdate,
 )
 from tools.promise_check.label_checks import (
@@ -51,6 +52,18 @@ def delay_answer(history: History) -> None:
     answer = find_answer(history, 2)
     answer.received_s = answer.sent_s + 0.151
     history.traffic.stalls.clear()
+
+
+def delay_connection(history: History) -> None:
+    find_answer(history, 2).connect_s = 0.151
+    history.traffic.stalls.clear()
+
+
+def delay_client(history: History) -> None:
+    answer, traffic = find_answer(history, 20), history.traffic
+    late_answer = replace(answer, sent_s=answer.sent_s - 1, received_s=answer.sent_s - 0.8)
+    traffic.inferences[:0] = [late_answer] * (1 + len(traffic.inferences) // 5000)
+    traffic.stalls.append(Stall("client", late_answer.sent_s, late_answer.received_s, 0.2))
 
 
 def time_out_labels(history: History) -> None:
@@ -341,7 +354,9 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 collapse": refuse_most_requests,
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
+    "P1 slow_connection": delay_connection,
     "P1 labels_not_accepted": time_out_labels,
+    "load client_lagged": delay_client,  # after those that clear the stalls
     "P1 stopped_serving": refuse_for_lack_of_model,
     "P1 wrong_output": perturb_output,
     "P1 uncommitted_version": name_unknown_variant,

@@ -4,6 +4,7 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 
+import msgspec
 import numpy as np
 
 from tools.promise_check.evidence import Export, Result
@@ -11,8 +12,10 @@ from tools.promise_check.faults import ISOLATION_BOX_ID
 from tools.promise_check.history import DEADLINE_S, NO_REPLY, Fault, History, Inference, Stall
 
 _LOG_PROBABILITY_TOLERANCE = 1e-3
-# The margin that a box leaves is unknown here, so a 504 is the host's after a stall of this length.
-_EXPIRY_STALL_MIN_S = 0.010
+# docs/scheduling.md: a box leaves at least this margin for stalls, or a third of the deadline.
+_MARGIN_MIN_S = 0.020
+# The client's lag may hide a late reply, so a stage is void if it does so for more of its requests.
+_CLIENT_MISS_FRACTION_MAX = 1e-4
 # Labels get 504 after 2 s without progress. The watchers sample, so they miss a part of that.
 _LABEL_STALL_MIN_S = 1.5
 # The client takes this long to put a request on the socket, during which a SIGTERM can overtake it.
@@ -86,16 +89,46 @@ def sum_stalls(stalls: list[Stall], sent_s: float, received_s: float) -> Counter
 
 def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
     """Sum the stalls that can delay `request`. A slow client cannot make the box send a 504."""
-    sources = [request.box_id] + ["client"] * (request.status != 504)
+    stalls = [item for item in stalls if item.is_external_to(request.box_id)]
     totals = sum_stalls(stalls, request.sent_s, request.received_s)
-    return Counter({key: totals[key] for key in totals if key.partition(":")[0] in sources})
+    if request.status == 504:
+        del totals["client"]
+    return totals
+
+
+def judge_late_reply(request: Inference, rule: str, history: History, result: Result) -> bool:
+    """Record it as a violation or as explained. Return whether the client's lag explains it."""
+    excess_s = request.latency_s - get_deadline_s(request)
+    totals = measure_stalls(request, history.traffic.stalls)
+    lag_s = totals.pop("client", 0.0)
+    source, stall_s = max(totals.items(), key=lambda item: item[1], default=("none", 0.0))
+    is_explained = stall_s >= max(excess_s, min(_MARGIN_MIN_S, get_deadline_s(request) / 3))
+    if is_lag := not is_explained and lag_s >= excess_s > 0:
+        source, stall_s = "client", lag_s
+    text = f"{describe_request(request)}; stall of {source}: {1000 * stall_s:.0f} ms"
+    if is_explained or is_lag:
+        result.host_misses.append(text)
+    else:
+        result.add_violation(rule, text)
+    return is_lag
+
+
+def get_connection_attempt(request: Inference) -> Inference:
+    """Return the wait for the request's connection, as an exchange with the fleet's deadline."""
+    times_s = {"sent_s": request.sent_s - request.connect_s, "received_s": request.sent_s}
+    return msgspec.structs.replace(request, status=200, timeout_s=None, **times_s)
 
 
 def check_deadlines(history: History, exports: dict[int, Export], result: Result) -> None:
     counts: Counter[str] = Counter()
+    lagged_count = 0
     for box_id, requests in group_by_box(history).items():
         outages = list_outages(history, box_id)
         for request in requests:
+            if request.connect_s > DEADLINE_S:
+                attempt = get_connection_attempt(request)
+                if not is_exempt(attempt, outages):
+                    lagged_count += judge_late_reply(attempt, "P1 slow_connection", history, result)
             excess_s = request.latency_s - get_deadline_s(request)
             if request.status not in (NO_REPLY, 504) and excess_s <= 0:
                 counts[{200: "answered", 503: "refused"}.get(request.status, "400 or 404")] += 1
@@ -104,13 +137,10 @@ def check_deadlines(history: History, exports: dict[int, Export], result: Result
             elif request.status == NO_REPLY:
                 result.add_violation("P1 lost", describe_request(request))
             else:
-                totals = measure_stalls(request, history.traffic.stalls)
-                source, stall_s = max(totals.items(), key=lambda i: i[1], default=("none", 0))
-                text = f"{describe_request(request)}; stall of {source}: {1000 * stall_s:.0f} ms"
-                if stall_s >= max(excess_s, _EXPIRY_STALL_MIN_S if request.status == 504 else 0):
-                    result.host_misses.append(text)
-                else:
-                    result.add_violation("P1 late", text)
+                lagged_count += judge_late_reply(request, "P1 late", history, result)
+    if lagged_count > _CLIENT_MISS_FRACTION_MAX * len(history.traffic.inferences):
+        text = f"the client's own lag hides whether {lagged_count:,} replies were late"
+        result.add_violation("load client_lagged", text)
     result.figures["requests"] = ", ".join(f"{n:,} {name}" for name, n in counts.most_common())
 
 

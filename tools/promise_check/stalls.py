@@ -1,4 +1,4 @@
-"""Evidence that the host, and not the product, delayed a request.
+"""Measures what delayed a request. `Stall.is_external_to` tells the host from the product.
 
 `stalls.py CORE`, `stalls.py NODES_FILE` and `stalls.py DIRECTORY` print the input of `parse_stalls`
 until their parent exits.

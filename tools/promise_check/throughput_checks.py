@@ -21,7 +21,7 @@ def list_disturbances(
     stalls = [
         item
         for item in history.traffic.stalls
-        if item.duration_s > DEADLINE_S / 3 and item.source.partition(":")[0] in (box_id, "client")
+        if item.duration_s > DEADLINE_S / 3 and item.is_external_to(box_id)
     ]
     return [
         *((item.start_s, item.end_s) for item in list_outages(history, box_id)),
