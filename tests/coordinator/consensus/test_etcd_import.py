@@ -119,3 +119,15 @@ def test_raised_revision_in_a_key_of_0_2_0_is_outvoted(damaged_index):
         for index in range(3)
     ]
     assert select_base(states, 3).entries["key"].revision == 6
+
+
+def test_log_is_found_although_progress_dir_was_added_with_the_upgrade(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as (replica, *_):
+        config = replica.config
+        files = MemberFiles(config.data_dir / "etcd/1", config.data_dir / "etcd-wal/1")
+        for directory in files:
+            directory.mkdir(parents=True)
+        old_files = etcd_import.EtcdImport(config, config.etcd)
+        assert old_files._list_voters() == [files]
+        old_files.delete_files()
+        assert not files.wal_directory.exists()

@@ -47,7 +47,9 @@ class EtcdImport:
         self._config = replace(config, host="127.0.0.1")
         self._executable = settings.executable
         self._data_root = config.data_dir / f"etcd{suffix}"
-        self._wal_root = (config.progress_dir or config.data_dir) / f"etcd-wal{suffix}"
+        # The operator may have added `progress_dir` together with the upgrade.
+        roots = filter(None, (config.progress_dir, config.data_dir))
+        self._wal_roots = [root / f"etcd-wal{suffix}" for root in roots]
         self._log_record_path = config.data_dir / f"etcd-indices{suffix}"
         self._copy_directory = config.data_dir.absolute() / "etcd-trial"
 
@@ -66,7 +68,7 @@ class EtcdImport:
         return None
 
     def delete_files(self) -> None:
-        for root in (self._data_root, self._wal_root):
+        for root in (self._data_root, *self._wal_roots):
             for path in root.glob("[0-9]*"):
                 # The rename means that a crash cannot leave a part of them under a valid name.
                 deleted_path = path.rename(path.with_suffix(".deleted"))
@@ -78,10 +80,10 @@ class EtcdImport:
         """Return the newest first. A learner's files are incomplete."""
         names = [path.name for path in self._data_root.glob("*") if path.name.isdecimal()]
         return [
-            MemberFiles(self._data_root / name, self._wal_root / name)
+            MemberFiles(self._data_root / name, root / name)
             for name in sorted(names, key=int, reverse=True)
-            if (self._wal_root / name).exists()
-            and not (self._data_root / name / "learner").exists()
+            for root in self._wal_roots
+            if (root / name).exists() and not (self._data_root / name / "learner").exists()
         ]
 
     def _copy_files(self, files: MemberFiles) -> MemberFiles:
