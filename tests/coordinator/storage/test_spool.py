@@ -35,3 +35,8 @@ async def test_pruning_keeps_later_rounds(spool):
     spool.prune_rounds(1)
     assert [await spool.count_received_bytes(file) for file in files] == [0, 6]
     assert [spool.get_resumable(file.round, file.box_id) for file in files] == [None, files[1]]
+
+
+def test_no_other_user_can_read_the_spool(tmp_path):
+    UploadSpool(tmp_path / "spool")
+    assert (tmp_path / "spool").stat().st_mode & 0o077 == 0

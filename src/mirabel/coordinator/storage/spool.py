@@ -51,7 +51,7 @@ class UploadSpool:
 
     def __init__(self, directory: Path) -> None:
         shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir()
+        directory.mkdir(mode=0o700)  # a single box's update reveals its images
         self._directory = directory
         self._numbers = itertools.count()  # several threads draw from it
         self._resumable: dict[str, SpoolFile] = {}  # by box
