@@ -14,9 +14,10 @@ from mirabel.cluster.layout import FleetLayout
 from mirabel.common import files
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.fleet import joins
 from mirabel.security.certificates import create_authority
-from mirabel.security.credentials import read_credential
-from mirabel.security.join_tokens import JoinToken, encode_join_token, read_join_token
+from mirabel.security.credentials import read_credential, read_secret
+from mirabel.security.join_tokens import JoinToken, encode_join_token, hash_key, read_join_token
 from mirabel.security.tls import create_client_context
 from mirabel.wire.client import CoordinatorClient, RefusedError, create_session
 from tests.support.commands import invoke_command
@@ -227,7 +228,7 @@ async def test_restore_keeps_the_later_commands_on_tokens(fleet):
     shutil.copytree(layout.operator_config_file.parent, other.operator_config_file.parent)
     for path in layout.operator_config_file.parent.glob("*join-tokens"):
         shutil.rmtree(path)
-    import_records(layout, other)
+    import_records(layout, other, backup_file)
     await restore_replica(fleet.replica, backup_file)
 
     with pytest.raises(OperationError, match="is revoked"):
@@ -274,3 +275,97 @@ async def test_enroll_takes_many_ids(fleet):
     shutil.copy(fleet.directory / "a" / "config.toml", fleet.directory / "b")
     with pytest.raises(OperationError, match=r"of 3 ids; b: .* expected 'b'"):
         await fleet.run_command("enroll", *options)
+
+
+async def join_after_backup_and_restore(fleet, box_id, revokes_token=False):
+    """Return the token's id."""
+    token_id, backup_file = await fleet.create_token("--uses", 3), fleet.directory / "backup.zip"
+    await asyncio.to_thread(write_backup, fleet.replica.operator, backup_file)
+    await fleet.join_box(box_id)
+    if revokes_token:
+        await fleet.run_command("join-token", "--revoke", token_id)
+    await restore_replica(fleet.replica, backup_file)
+    return token_id
+
+
+async def test_token_that_is_revoked_after_a_restore_readmits_no_unlisted_box(fleet):
+    token_id = await join_after_backup_and_restore(fleet, "thief")
+    assert (await fleet.run_command("join-token", "--revoke", token_id))["box_ids"] == []
+    with pytest.raises(OperationError, match="was revoked after a restore"):
+        await fleet.join_box("thief")
+
+
+async def test_box_that_its_tokens_revocation_listed_returns_after_a_restore(fleet):
+    await join_after_backup_and_restore(fleet, "a", revokes_token=True)
+    await fleet.join_box("a")
+    assert await fleet.read_version("a") > 1
+
+
+async def test_earlier_join_takes_its_id_back_after_a_restore(fleet):
+    await fleet.renew_token(await join_after_backup_and_restore(fleet, "a"), 3)
+    await fleet.join_box("a", "other")
+    await fleet.join_box("a")
+    assert await fleet.read_version("a") > 1
+    with pytest.raises(RefusedError, match="revoked or replaced"):
+        await fleet.read_version("other")
+    with pytest.raises(OperationError, match="already enrolled"):
+        await fleet.join_box("a", "other")
+
+
+async def test_parked_box_joins_anew_after_a_restore_and_a_rotation(fleet):
+    await fleet.renew_token(await join_after_backup_and_restore(fleet, "a"))
+    for step in ("add", "promote", "retire"):
+        rotation.rotate_secret(fleet.replica.layout, step)
+    await fleet.restart_replica()
+    await fleet.join_box("a")
+    assert await fleet.read_version("a") > 1
+
+
+@pytest.mark.parametrize("is_enrolled", [False, True])
+async def test_certificate_that_the_secret_signed_yields_no_unrecorded_credential(
+    fleet, is_enrolled
+):
+    """A thief of the old secret could otherwise exchange it for a credential of the new one."""
+    operator, key, generation = fleet.replica.operator, "0" * 64, 0
+    if is_enrolled:
+        await asyncio.to_thread(operator.enroll_box, "a")
+        generation = (await asyncio.to_thread(operator.read_box_snapshot, "a")).generation
+    record = {"token_id": "none", "key_hash": hash_key(key), "generation": generation}
+    claims = json.dumps({"box_id": "a", "record": record, "tags": {}, "restored_version": 0})
+    signature = joins._compute_signature(read_secret(fleet.replica.config.secret_file), claims)
+    body = {"box_id": "a", "certificate": f"{signature}.{claims}"}
+    headers = {"Authorization": f"Join {key}"}
+    assert (await fleet.replica.send_request("POST", "/v1/join", json=body, headers=headers))[
+        0
+    ] == 401
+
+
+async def test_token_ends_when_a_later_authority_signs(fleet):
+    older_id = await fleet.create_token()
+    older = read_join_token(fleet.token_file)
+    rotation.rotate_authority(fleet.replica.layout, "add")
+    await fleet.create_token()  # before that step is deployed
+    rotation.rotate_authority(fleet.replica.layout, "promote")
+    await fleet.restart_replica()
+    await fleet.join_box("a")
+    ca_pem = fleet.replica.layout.ca_file.read_text()
+    token = JoinToken(ca_pem, older.template, older.id, older.secret)
+    fleet.token_file.write_text(encode_join_token(token))
+    for command in (fleet.join_box("b"), fleet.renew_token(older_id)):
+        with pytest.raises(OperationError, match="is revoked"):
+            await command
+
+
+async def test_renewal_accepts_small_steps_for_an_existing_token(fleet):
+    token_id = await fleet.create_token()
+    await fleet.run_command("small-steps", "on")
+    assert (await fleet.read_token(token_id))["state"] == "suspended"
+    limits = ("--uses", 1, "--expires-in", "1d", "--accept-small-steps")
+    await fleet.run_command("join-token", "--renew", token_id, *limits)
+    await fleet.join_box("a")
+    assert await fleet.read_version("a") == 1
+
+
+async def test_deeply_nested_join_is_a_bad_request(fleet):
+    options = {"data": b'{"x":' + b"[" * 8000, "headers": {"Authorization": f"Join {'0' * 64}"}}
+    assert (await fleet.replica.send_request("POST", "/v1/join", **options))[0] == 400

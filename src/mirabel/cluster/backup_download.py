@@ -5,11 +5,13 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest, open_replacement
+from mirabel.common.structs import Message
 from mirabel.coordinator.protocol.archive import MISSING_BLOB_MESSAGE
 from mirabel.coordinator.protocol.records import (
     RETAINED_VERSION_COUNT,
@@ -85,6 +87,26 @@ class BackupDownload:
         if compute_digest(content) != key.digest:
             raise OperationError(f"the download of {key.file_name} does not match its digest")
         return content
+
+
+class _IndexCopy(Message, frozen=True):
+    backup_index: bytes = b""
+
+
+def recover_index(index: BackupIndex) -> BackupIndex:
+    """Return `index` with the fields that the `backup` command of an older release dropped.
+
+    Every release saves `last_reports` unchanged, so a replica puts a copy of the index into it.
+    """
+    try:
+        content = msgspec.msgpack.decode(index.last_reports, type=_IndexCopy).backup_index
+    except (msgspec.DecodeError, RecursionError):
+        return index
+    if not content or index.restored_at:  # a restore's copy has later changes
+        return index
+    complete = msgspec.json.decode(content, type=BackupIndex)
+    complete = _restrict_index(complete, set(index.catalog.list_keys()), set())
+    return replace(complete, last_reports=index.last_reports, lost_files=index.lost_files)
 
 
 def _list_live_keys(catalog: Catalog) -> list[BlobKey]:

@@ -13,9 +13,10 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.cluster.backup_download import BackupDownload, TrackProgress
+from mirabel.cluster.backup_download import BackupDownload, TrackProgress, recover_index
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.coordinator_configs import read_coordinator_configs
+from mirabel.cluster.drills import CLOCK_MIN_S, FleetHistory
 from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import (
@@ -62,9 +63,7 @@ logger = logging.getLogger(__name__)
 
 BACKUP_FILE_NAME = "backup.zip"
 _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTILINE | re.DOTALL)
-# A clock before this Unix time (June 2025), or a day behind the backup's, has not been set.
-CLOCK_MIN_S = 1_750_000_000
-CLOCK_SKEW_MAX_S = 86_400
+CLOCK_SKEW_MAX_S = 86_400  # a clock that is further behind the backup's has not been set
 UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica may still be importing older files
 # A larger number is a Unix time in milliseconds, and would exceed every later restore's default.
 FIRST_VERSION_MAX = 10**12
@@ -118,13 +117,14 @@ def write_unconfirmed_backup(
     return download.write_archive(path, track)
 
 
-def import_records(layout: FleetLayout, other: FleetLayout) -> None:
+def import_records(layout: FleetLayout, other: FleetLayout, backup_file: Path) -> None:
     """Make `layout` restore the changes, finished or not, of commands that ran with `other`."""
     source, destination = other.operator_config_file, layout.operator_config_file
     for item in (other, layout):
         if not item.operator_config_file.is_file():
             raise InputError(f"{item.directory} has no operator/config.toml")
-    secret = read_secret(next(iter(read_coordinator_configs(layout).values())).secret_file)
+    config = next(iter(read_coordinator_configs(layout).values()))
+    secret = read_secret(config.secret_file)
     credential_file = source.with_name("credential")
     try:
         if credential_file.exists():
@@ -134,14 +134,24 @@ def import_records(layout: FleetLayout, other: FleetLayout) -> None:
             f"{other.directory} belongs to another fleet, since {error}; if that secret was "
             f"rotated since, delete {credential_file}"
         ) from None
-    ChangeRecords(destination).import_records(ChangeRecords(source))
+    records = ChangeRecords(destination)
+    with BackupReader(backup_file, config) as backup:
+        history = FleetHistory(backup.index, records.read_boxes(), config.restored_version)
+    paths = other.list_config_files("coordinator")
+    restored_version = read_toml(paths[0], CoordinatorConfig).restored_version if paths else 0
+    records.import_records(ChangeRecords(source), history, restored_version)
     log = IntentLog(destination)
     for intent in {*IntentLog(source).read_intents().values()} - {*log.read_intents().values()}:
         with log.record_intent(intent):
             pass
 
 
-def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int | None) -> int:
+def prepare_restore(
+    layout: FleetLayout,
+    backup_file: Path,
+    first_version: int | None,
+    accepts_small_steps: bool = False,
+) -> int:
     """Point each coordinator's configuration at a copy of the backup, and return the new version.
 
     Versions committed after the backup are unknown, and boxes may serve them. The default is the
@@ -160,7 +170,9 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
     first_file, *other_files = (path.with_name(BACKUP_FILE_NAME) for path in configs)
     first_config = next(iter(configs.values()))
     with BackupReader(backup_file, first_config) as backup:
-        first_version = first_version or _read_clock(backup.index)
+        backup.index = recover_index(backup.index)
+        highest = max(first_config.restored_version, backup.index.highest_number)
+        first_version = first_version or _choose_first_version(backup.index, highest)
         backup.check_first_version(first_version)
         for config in configs.values():
             if config.restore and first_version <= config.restore.first_version:
@@ -168,18 +180,21 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
                     f"first_version = {first_version} must exceed that of the previous restore, "
                     f"{config.restore.first_version}"
                 )
-        previous = first_config.restore.first_version if first_config.restore else 0
-        if max(previous, backup.index.highest_number) <= FIRST_VERSION_MAX < first_version:
+        if 2 * highest <= FIRST_VERSION_MAX < first_version:
             raise InputError(
                 f"first_version = {first_version} must be at most {FIRST_VERSION_MAX}; "
                 "use the Unix time in seconds"
             )
         records = ChangeRecords(layout.operator_config_file)
+        if not accepts_small_steps:
+            _check_later_readers(first_config, records, backup.index)
         index = _merge_known_tasks(records, backup.index)
         intents = set(IntentLog(layout.operator_config_file).read_intents().values())
         index = _merge_identities(layout, first_config, records, intents, index)
         index = _apply_box_intents(intents, index, first_version)
-        index = _merge_join_tokens(records, index)
+        index = _merge_join_tokens(
+            records, index, max(first_config.restored_version, index.fleet_revision[0])
+        )
         index = _merge_small_steps(first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
             backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
@@ -203,10 +218,12 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
     return first_version
 
 
-def _read_clock(index: BackupIndex) -> int:
+def _choose_first_version(index: BackupIndex, highest_number: int) -> int:
     now_s = int(time.time())
-    earliest_s = max(CLOCK_MIN_S, index.created_at_s - CLOCK_SKEW_MAX_S, index.highest_number)
-    if now_s <= earliest_s:
+    is_clock_set = now_s > max(CLOCK_MIN_S, index.created_at_s - CLOCK_SKEW_MAX_S)
+    if is_clock_set and highest_number > 2 * now_s:  # from an earlier --first-version
+        return highest_number + now_s
+    if not is_clock_set or now_s <= index.highest_number:
         raise InputError(
             f"this machine's clock says {time.ctime(now_s)}, which is before the backup; set it, "
             "or pass a --first-version above every version and round that the fleet has had"
@@ -225,13 +242,44 @@ def _merge_known_tasks(records: ChangeRecords, index: BackupIndex) -> BackupInde
     return replace(index, catalog=replace(index.catalog, known_tasks=known_tasks))
 
 
-def _merge_join_tokens(records: ChangeRecords, index: BackupIndex) -> BackupIndex:
+def _merge_join_tokens(
+    records: ChangeRecords, index: BackupIndex, restored_version: int
+) -> BackupIndex:
     """Disk images may have a token that was created after the backup, or revoked since."""
     tokens = {TOKENS_PREFIX + key: item for key, item in records.read_tokens().items()}
     tokens |= index.join_tokens
     for key in tokens.keys() & {TOKENS_PREFIX + key for key in records.read_revoked_token_ids()}:
-        tokens[key] = replace(tokens[key], is_revoked=True)
+        tokens[key] = tokens[key].mark_revoked(restored_version)
     return replace(index, join_tokens=tokens)
+
+
+def _shares_small_steps(config: CoordinatorConfig, index: BackupIndex) -> bool:
+    settings = get_policy(config.fleet.policy, config.fleet.policy_overrides).variants
+    return settings.resolve_small_steps(index.head.shares_small_steps)
+
+
+def _check_later_readers(
+    config: CoordinatorConfig, records: ChangeRecords, index: BackupIndex
+) -> None:
+    """Refuse, like `rollback`, to give a later box a model that small steps may have followed."""
+    if not _shares_small_steps(config, index) or records.read_small_steps() is not False:
+        return
+    readers = [
+        f"box {box_id}"
+        for box_id, record in sorted(records.read_boxes().items())
+        if record.generation and not record.entry.revoked
+        if box_id not in index.boxes or index.boxes[box_id].revoked
+    ]
+    token_ids = {
+        *records.read_tokens(),
+        *(x.removeprefix(TOKENS_PREFIX) for x in index.join_tokens),
+    }
+    readers += (f"a box of join token {token_id}" for token_id in sorted(token_ids))
+    if readers:
+        raise InputError(
+            f"steps of one or two boxes may have followed the backup, and {readers[0]} could "
+            "derive them from its model; restore a later backup, or pass --accept-small-steps"
+        )
 
 
 def _merge_small_steps(
@@ -239,12 +287,10 @@ def _merge_small_steps(
 ) -> BackupIndex:
     """The restored fleet shares small steps only if the backup and the directory both allow it."""
     head, recorded = index.head, records.read_small_steps()
-    settings = get_policy(config.fleet.policy, config.fleet.policy_overrides).variants
-    is_shared = settings.resolve_small_steps(head.shares_small_steps)
-    if is_shared and recorded is False:
-        head = replace(
-            head, shares_small_steps=False, has_earlier_small_steps=head.current.version > 1
-        )
+    is_shared = _shares_small_steps(config, index)
+    if recorded is False:
+        has_steps = head.current.version > 1 if is_shared else head.has_earlier_small_steps
+        head = replace(head, shares_small_steps=False, has_earlier_small_steps=has_steps)
     elif is_shared or recorded:
         logger.warning(
             "shares_small_steps is %s, as in the backup; `mirabel small-steps` changes it",

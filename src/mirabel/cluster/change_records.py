@@ -9,6 +9,7 @@ from typing import Any, Self
 
 import msgspec
 
+from mirabel.cluster.drills import FleetHistory
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest, create_directory, write_atomically
 from mirabel.coordinator.fleet.join_tokens import StoredToken
@@ -30,14 +31,21 @@ class ChangeRecords:
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
         self._lock_file = operator_config_file.with_name(".records.lock")
 
-    def import_records(self, other: Self) -> None:
-        """Add what another directory of this fleet recorded. Either one turns small steps off."""
-        for box_id, record in other.read_boxes().items():
+    def import_records(self, other: Self, history: FleetHistory, restored_version: int) -> None:
+        """Add what another directory of this fleet recorded. Either one turns small steps off.
+
+        `restored_version` is that of the last restore from the other directory.
+        """
+        boxes = other.read_boxes()
+        is_drill = history.is_drill(restored_version, boxes.values())
+        for box_id, record in history.select_records(boxes).items():
             self.write_box(box_id, record)
         for box_id, generation in other.read_box_generations().items():
             _advance_generation(self._generation_directory / box_id, generation)
         for role in ("viewer", "operator"):
-            self.write_generation(role, other.read_generation(role))
+            if (generation := other.read_generation(role)) > self.read_generation(role):
+                # It may be from before the drill or from the drill, so nobody gets the result.
+                self.write_generation(role, generation + is_drill)
         for token_id, token in other.read_tokens().items():
             self.write_token(token_id, token)
         for token_id in other.read_revoked_token_ids():

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from mirabel.cluster.change_records import read_record
+from mirabel.common.errors import InputError
 from mirabel.common.files import create_directory, sync_directory, write_atomically
 from mirabel.common.structs import Identifier, Message
 from mirabel.security.credentials import Role
@@ -57,6 +58,17 @@ class IntentLog:
     def read_intents(self) -> dict[Path, Intent]:
         intents = {path: read_record(path, Intent) for path in self._directory.glob("[!.]*")}
         return {path: intent for path, intent in intents.items() if intent is not None}
+
+    def list_revocations(self, intent: Intent) -> list[Path]:
+        """Return the interrupted revocations that `intent` supersedes once it has succeeded."""
+        with contextlib.suppress(InputError):  # a damaged file must not prevent the command
+            revocation = Intent(intent.role, intent.name, is_revocation=True)
+            return [
+                x
+                for x, item in self.read_intents().items()
+                if item == revocation and _is_abandoned(x)
+            ]
+        return []
 
     def read_abandoned_intents(self) -> dict[Path, Intent]:
         """Return the intents whose commands have ended."""

@@ -61,6 +61,10 @@ class _FleetUnavailableError(OperationError):
     pass
 
 
+class _UnknownJoinError(OperationError):
+    """The fleet answered 401."""
+
+
 def join_fleet(
     url: str,
     token_file: Path,
@@ -69,7 +73,7 @@ def join_fleet(
     port: int | None = None,
     timeout_s: float | None = None,
 ) -> JoinResult:
-    """Once the box has joined, this reads no token, and only refreshes its credential and CAs."""
+    """Once the box has joined, this needs no token, and only refreshes its credential and CAs."""
     check_enrolled_id(box_id)
     url, config_file = url.rstrip("/"), directory / "config.toml"
     state_file, ca_file = directory / f"join-{box_id}.json", directory / CA_FILE
@@ -104,7 +108,7 @@ def join_fleet(
         if timeout_s is None:
             timeout_s = REPEAT_TIMEOUT_S if has_joined else FIRST_TIMEOUT_S
         try:
-            reply = _send_with_retries(url, ca_pem, state.key, request, timeout_s)
+            reply = _request_join(url, ca_pem, state.key, request, timeout_s, token_file)
         except _FleetUnavailableError as error:
             if has_joined:
                 return JoinResult(config_file, [], str(error))
@@ -153,6 +157,23 @@ def _create_config(
     )
 
 
+def _request_join(
+    url: str, ca_pem: str | None, key: str, request: JoinRequest, timeout_s: float, token_file: Path
+) -> JoinReply:
+    """If a restore has lost the join and a rotation has voided its certificate, join anew."""
+    try:
+        return _send_with_retries(url, ca_pem, key, request, timeout_s)
+    except _UnknownJoinError as error:
+        if request.token_id is not None or not token_file.exists():
+            raise
+        try:
+            token = read_join_token(token_file)
+            request = replace(request, token_id=token.id, token_secret=token.secret)
+            return _send_with_retries(url, ca_pem, key, request, timeout_s)
+        except (InputError, OperationError) as cause:
+            raise OperationError(f"{error}; a new join failed too: {cause}") from None
+
+
 def _send_with_retries(
     url: str, ca_pem: str | None, key: str, request: JoinRequest, timeout_s: float
 ) -> JoinReply:
@@ -193,5 +214,7 @@ def _send_request(
             return msgspec.json.decode(body, type=JoinReply)
         message = msgspec.json.decode(body, type=ErrorReply).error
     if 400 <= response.status < 500 and response.status != HTTPStatus.REQUEST_TIMEOUT:
-        raise OperationError(f"{url} refused the join: {message}")
+        is_unknown = response.status == HTTPStatus.UNAUTHORIZED
+        error_type = _UnknownJoinError if is_unknown else OperationError
+        raise error_type(f"{url} refused the join: {message}")
     raise _FleetUnavailableError(message)

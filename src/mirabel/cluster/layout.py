@@ -50,6 +50,15 @@ class FleetLayout:
         return self.directory / "operator" / "ca.pem"
 
     @property
+    def next_secret_file(self) -> Path:
+        """This and the next exist from a rotation's `add` to its `retire`."""
+        return self.directory / "operator" / "next-secret.key"
+
+    @property
+    def next_authority_file(self) -> Path:
+        return self.directory / "operator" / "next-ca.pem"
+
+    @property
     def nodes_file(self) -> Path:
         return self.directory / "cluster.json"
 

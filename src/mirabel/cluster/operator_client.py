@@ -20,7 +20,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from mirabel.cluster.change_records import ChangeRecords
-from mirabel.cluster.coordinator_configs import read_coordinator_configs
+from mirabel.cluster.coordinator_configs import read_coordinator_configs, sign_with_promoted_key
 from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.common.errors import InputError, OperationError
@@ -110,6 +110,7 @@ class OperatorClient:
         self.config_file = config_file
         self.config = read_toml(config_file, OperatorConfig)
         self._timeout_s = timeout_s
+        self._layout = FleetLayout(config_file.absolute().parent.parent)
         self._records = ChangeRecords(config_file)
         self._intents = IntentLog(config_file)
         self._urls = list(self.config.coordinator_urls)  # the last one to answer is first
@@ -212,15 +213,17 @@ class OperatorClient:
             generation = int(credential.split(".")[-2])
             self._records.write_generation(intent.role, generation, earlier_generation)
 
-        return self._run_with_intent(intent, run_command, record_credential)
+        credential = self._run_with_intent(intent, run_command, record_credential)
+        return sign_with_promoted_key(self._layout, credential)
 
     def _run_with_intent(
         self, intent: Intent, run_command: Callable[[], T], record_result: Callable[[T], None]
     ) -> T:
         """A directory that cannot be written must not prevent a revocation, so it only warns."""
         with contextlib.ExitStack() as stack:
-            path = None
+            path, superseded_paths = None, list[Path]()
             try:
+                superseded_paths = self._intents.list_revocations(intent)
                 path = stack.enter_context(self._intents.record_intent(intent))
             except OSError as error:
                 logger.warning("Cannot record the intent of `%s`: %s", intent.command, error)
@@ -232,32 +235,37 @@ class OperatorClient:
                 raise
             with _warn_if_unrecorded(intent.name):
                 record_result(result)
-                if path:
-                    self._intents.remove_intent(path)
+                for item in (*superseded_paths, path) if path else ():
+                    self._intents.remove_intent(item)
             return result
 
     def resolve_intents(self) -> None:
-        """Cancel what remains of each interrupted command, and record the resulting state."""
+        """Cancel what remains of each interrupted command, and record the resulting state.
+
+        A revocation that had no effect keeps its intent until the box is revoked or enrolled.
+        """
         try:
             for path, intent in self._intents.read_abandoned_intents().items():
-                self._resolve_intent(intent)
-                self._intents.remove_intent(path)
+                if self._resolve_intent(intent):
+                    self._intents.remove_intent(path)
         except (InputError, OperationError, OSError) as error:
             logger.warning("Cannot resolve an interrupted command: %s", error)
 
-    def _resolve_intent(self, intent: Intent) -> None:
+    def _resolve_intent(self, intent: Intent) -> bool:
         client = self
         if intent.role == "operator":
-            client = create_replica_client(FleetLayout(self.config_file.absolute().parent.parent))
+            client = create_replica_client(self._layout)
         reply = client._send_retried("POST", f"/v1/admin/cancel/{intent.role}/{intent.name}")
         if intent.role != "box":
             self._records.write_generation(intent.role, int(reply))
-            return
+            return True
         snapshot = msgspec.json.decode(reply, type=BoxSnapshot)
         if snapshot.generation:
             self._records.write_box(intent.name, snapshot)
         if intent.is_revocation and not snapshot.entry.revoked:
             logger.warning("`%s` was interrupted, and the box is not revoked", intent.command)
+            return False
+        return True
 
     def freeze_fleet(self) -> FleetState:
         return self._call("POST", "/v1/admin/freeze", FleetState)
@@ -292,7 +300,8 @@ class OperatorClient:
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""
-        return msgspec.json.decode(self._change_box("enroll", box_id, tags), type=Enrollment)
+        reply = msgspec.json.decode(self._change_box("enroll", box_id, tags), type=Enrollment)
+        return Enrollment(box_id, sign_with_promoted_key(self._layout, reply.credential))
 
     def tag_box(self, box_id: str, tags: Sequence[str]) -> dict[str, str]:
         """Like `enroll_box`, but the credential stays. Return all of the box's tags."""

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
-from mirabel.cluster.intents import Intent
+from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorConfig, create_replica_client
 from mirabel.cluster.plan import LOOPBACK_HOST
@@ -41,7 +41,7 @@ _CERTIFICATE_PATTERN = re.compile(rb"-+BEGIN CERTIFICATE.*?END CERTIFICATE-+", r
 def rotate_secret(layout: FleetLayout, step: Step) -> list[Path]:
     """Rotate the secret behind every credential and etcd's certificates. Return changed files."""
     paths = [config.secret_file for config in read_coordinator_configs(layout).values()]
-    pending_file = layout.operator_config_file.with_name("next-secret.key")
+    pending_file = layout.next_secret_file
     if step == "retire" and not pending_file.exists() and len(read_secret(paths[0]).split()) == 1:
         return paths
     new_key = _load_pending_key(pending_file, step, generate_secret).strip()
@@ -64,7 +64,7 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
         authority = create_authority(fleet_id)
         return authority.certificate_pem + authority.key_pem
 
-    pending_file = layout.operator_config_file.with_name("next-ca.pem")
+    pending_file = layout.next_authority_file
     paths = [layout.ca_file, *sorted(layout.directory.glob(f"*/*/{CA_FILE}"))]
     recorded = ChangeRecords(layout.operator_config_file).read_ca_files()
     for path in sorted(recorded - {path.resolve() for path in paths}):
@@ -118,7 +118,13 @@ def check_gateway_hosts(coordinator: CoordinatorConfig, hosts: Iterable[str]) ->
 
 
 def _read_gateway_configs(layout: FleetLayout) -> list[GatewayConfig]:
-    return [read_toml(path, GatewayConfig) for path in layout.list_config_files("gateway")]
+    """Omit each gateway that this directory has revoked, since it must get no new key."""
+    configs = [read_toml(path, GatewayConfig) for path in layout.list_config_files("gateway")]
+    records = ChangeRecords(layout.operator_config_file).read_boxes() if configs else {}
+    intents = IntentLog(layout.operator_config_file).read_intents().values()
+    revoked_ids = {key for key, record in records.items() if record.entry.revoked}
+    revoked_ids |= {intent.name for intent in intents if intent.is_revocation}
+    return [config for config in configs if config.id not in revoked_ids]
 
 
 def rotate_operator_credential(layout: FleetLayout) -> list[Path]:

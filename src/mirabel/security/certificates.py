@@ -78,6 +78,16 @@ def replace_authorities(bundle_pem: bytes, name: str, new_pem: bytes) -> bytes:
     return b"".join(item.public_bytes(serialization.Encoding.PEM) for item in new + others)
 
 
+def list_key_ids(bundle_pem: bytes, leaf_pem: bytes | None = None) -> tuple[str, ...]:
+    """Return an id for the key of each certificate. The issuer of `leaf_pem` is the first."""
+    certificates = x509.load_pem_x509_certificates(bundle_pem)
+    if leaf_pem is not None:
+        issuer = x509.load_pem_x509_certificates(leaf_pem)[-1].issuer
+        certificates.sort(key=lambda item: item.subject != issuer)
+    identifiers = (x509.SubjectKeyIdentifier.from_public_key(x.public_key()) for x in certificates)
+    return tuple(item.digest.hex() for item in identifiers)
+
+
 def _format_authority_name(name: str, key_id: str) -> str:
     return f"{name[:44]} CA {key_id}"
 

@@ -53,6 +53,11 @@ def read_secret(path: Path) -> bytes:
     return text.encode()
 
 
+def compute_key_id(key: bytes) -> str:
+    """Return a public name for one key of a secret."""
+    return _compute_signature(key, "key id")
+
+
 def read_credential(path: Path) -> str:
     credential = read_key_file(path)
     if not _CREDENTIAL_PATTERN.fullmatch(credential):

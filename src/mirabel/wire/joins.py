@@ -2,9 +2,10 @@
 
 POST /v1/join                            JoinRequest -> JoinReply; also served by gateways
 GET  /v1/join-tokens                     list[TokenSummary]
-POST /v1/admin/join-tokens/{id}/create   TokenSummary; takes `hash`, `uses`, `lifetime_s`, `tag`
-                                         and `accept_small_steps`
-POST /v1/admin/join-tokens/{id}/renew    TokenSummary; takes `uses` and `lifetime_s`
+POST /v1/admin/join-tokens/{id}/create   TokenSummary; takes `hash`, `uses`, `lifetime_s`, `tag`,
+                                         `authority` and `accept_small_steps`
+POST /v1/admin/join-tokens/{id}/renew    TokenSummary; takes `uses`, `lifetime_s` and
+                                         `accept_small_steps`
 POST /v1/admin/join-tokens/{id}/revoke   TokenSummary
 
 A join has the header `Authorization: Join KEY`. The box draws that key and stores it before its
@@ -26,13 +27,14 @@ LIFETIME_MAX_S = 366 * 86_400
 
 UseCount = Annotated[int, msgspec.Meta(ge=1, le=USE_COUNT_MAX)]
 Lifetime = Annotated[int, msgspec.Meta(ge=1, le=LIFETIME_MAX_S)]
-# A restore suspends a token, because the backup lacks its later uses.
+# A restore suspends a token, because the backup lacks its later uses. So do small steps that it
+# has not accepted.
 TokenState = Literal["valid", "revoked", "suspended", "expired", "exhausted"]
 
 
 class JoinRequest(Message, frozen=True, kw_only=True):
     box_id: Identifier
-    token_id: Identifier | None = None  # a box that has joined sends no token
+    token_id: Identifier | None = None  # a box that has joined sends it only after a 401
     token_secret: Digest | None = None
     certificate: str | None = None  # of its last reply
 

@@ -47,6 +47,7 @@ from mirabel.wire.boxes import CameraState, LoadFailure, ModelPointer
 from mirabel.wire.rollouts import CanaryStatus, Rollout
 
 COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
+KEYS_PATH = "/v1/replica/keys"
 LEASE_PATH = "/v1/lease"
 LEASE_BODY_PATH = "/v1/lease/body"
 LEASE_HEADER = "Mirabel-Lease"
@@ -199,6 +200,13 @@ class BoxExplanation(Message, frozen=True, kw_only=True):
     serving_version: int | None = None
     last_report_age_s: float | None = None
     decided_at: str | None = None
+
+
+class DeployedKeys(Message, frozen=True):
+    """The ids of the keys that a replica trusts. The first of each kind signs."""
+
+    secret_ids: tuple[str, ...]
+    authority_ids: tuple[str, ...]  # empty without TLS
 
 
 class Enrollment(Message, frozen=True):

@@ -115,8 +115,16 @@ async def test_later_command_cancels_a_delayed_one(replica, credentials, monkeyp
     path = await withhold_command(replica, monkeypatch, COMMANDS[name])
     await run_command(replica, "freeze")
     assert (await replica.send_request("POST", path))[0] == 409
-    await restore_backup(replica)
     assert await is_accepted(replica, credentials[name])
+    assert ("did not finish" in await list_warnings(replica)) == (name == "revoke")
+    await restore_backup(replica)
+    assert await is_accepted(replica, credentials[name]) == (name != "revoke")
+
+
+async def test_status_names_an_interrupted_rotation_that_took_effect(replica, monkeypatch):
+    await kill_after_write(replica, monkeypatch, COMMANDS["operator"])
+    with pytest.raises(OperationError, match="replaced; `rotate operator` did not finish"):
+        await run_command(replica, "status")
 
 
 async def test_enrollment_after_an_interrupted_revocation_survives_a_restore(

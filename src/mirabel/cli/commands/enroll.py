@@ -116,7 +116,7 @@ def manage_join_tokens(
     """Print a token with which boxes run `mirabel join`. The fleet stores only its hash."""
     from mirabel.cluster import join_tokens
 
-    creates_token = bool(tags or accept_small_steps or output)
+    creates_token = bool(tags or output or (accept_small_steps and renewed_id is None))
     actions = (creates_token, lists_tokens, revoked_id is not None, renewed_id is not None)
     has_limits = use_count is not None or lifetime is not None
     if sum(actions) > 1 or (has_limits and (lists_tokens or revoked_id is not None)):
@@ -130,7 +130,9 @@ def manage_join_tokens(
     elif revoked_id is not None:
         _print_tokens(join_tokens.revoke_token(client, revoked_id), json)
     elif renewed_id is not None:
-        _print_tokens(join_tokens.renew_token(client, renewed_id, *limits), json)
+        _print_tokens(
+            join_tokens.renew_token(client, renewed_id, *limits, accept_small_steps), json
+        )
     else:
         _create_token(client, limits, tags or [], accept_small_steps, output, json)
 

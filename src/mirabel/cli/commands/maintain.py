@@ -94,6 +94,13 @@ def restore_fleet(
             "--no-other-records", help="No other copy has run a command since the backup."
         ),
     ] = False,
+    accept_small_steps: Annotated[
+        bool,
+        typer.Option(
+            "--accept-small-steps",
+            help="Restore although a later box can then derive steps of one or two other boxes.",
+        ),
+    ] = False,
 ) -> None:
     """Make the coordinators start again from a backup, with no version number reused."""
     from mirabel.cluster.backups import import_records, prepare_restore
@@ -107,8 +114,8 @@ def restore_fleet(
             "is lost, repeat its commands before `mirabel resume`"
         )
     for directory in other_directories or ():
-        import_records(FleetLayout(data_dir), FleetLayout(directory))
-    version = prepare_restore(FleetLayout(data_dir), backup_file, first_version)
+        import_records(FleetLayout(data_dir), FleetLayout(directory), backup_file)
+    version = prepare_restore(FleetLayout(data_dir), backup_file, first_version, accept_small_steps)
     print(f"The coordinators will start frozen, with the backup's weights as version {version}.")
     print("Local cluster: run `mirabel up`. Separate machines: copy each coordinator's directory")
     print("again, empty its data_dir and start it. Then run `mirabel bootstrap` and `resume`.")
@@ -128,7 +135,7 @@ def rotate_keys(
     ] = None,
 ) -> None:
     """Replace a credential or key in the fleet's directory, and list the files to deploy."""
-    from mirabel.cluster import rotation
+    from mirabel.cluster import rotation, rotation_checks
 
     layout = FleetLayout(data_dir)
     match target, step:
@@ -137,8 +144,10 @@ def rotate_keys(
         case "certificates", None:
             paths = rotation.renew_certificates(layout)
         case "secret", str():
+            rotation_checks.check_secret_step(layout, step)
             paths = rotation.rotate_secret(layout, step)
         case "authority", str():
+            rotation_checks.check_authority_step(layout, step)
             paths = rotation.rotate_authority(layout, step)
         case _:
             raise InputError(f"rotate {target} {'takes no' if step else 'needs'} --step")

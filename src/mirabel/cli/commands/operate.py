@@ -36,18 +36,22 @@ def show_status(
     from mirabel.cluster.intents import IntentLog
 
     client = create_operator_client(data_dir, config)
-    summary = summarize_statuses(statuses := client.get_statuses())
+    intents = IntentLog(client.config_file).read_abandoned_intents().values()
+    intent_warnings = tuple(
+        f"`{command}` did not finish, so a restore would invalidate that credential; repeat it"
+        for command in sorted({intent.command for intent in intents})
+    )
+    try:
+        summary = summarize_statuses(statuses := client.get_statuses())
+    except OperationError as error:  # an interrupted `rotate operator` may be its cause
+        raise OperationError("; ".join((str(error), *intent_warnings))) from None
     summary.gateways = list_gateway_statuses(client, statuses.values()) if summary.fleet else ()
     summary.warnings += tuple(
         f"{item.id} is {item.state}; start it, or withdraw it with `mirabel revoke`"
         for item in summary.gateways
         if item.state == "silent"
     )
-    intents = IntentLog(client.config_file).read_abandoned_intents().values()
-    summary.warnings += tuple(
-        f"`{command}` did not finish, so a restore would invalidate that credential; repeat it"
-        for command in sorted({intent.command for intent in intents})
-    )
+    summary.warnings += intent_warnings
     (print_json if json else print_status)(summary)
     if summary.blocked_reason:
         raise OperationError(f"no round can commit: {summary.blocked_reason}")
@@ -175,9 +179,12 @@ def set_small_steps(
 ) -> None:
     """Allow or refuse steps of one or two boxes, which reveal their images to every box."""
     from mirabel.cli.fleet_views import format_small_steps
+    from mirabel.cluster.join_tokens import warn_of_suspended_tokens
 
     client = create_operator_client(data_dir, config)
     state = client.read_small_steps() if value is None else client.set_small_steps(value == "on")
+    if value == "on":
+        warn_of_suspended_tokens(client)
     if json:
         print_json(state)
         return

@@ -38,6 +38,7 @@ from mirabel.wire.joins import (
     TOKENS_PATH,
     JoinRequest,
     Lifetime,
+    TokenState,
     TokenSummary,
     UseCount,
 )
@@ -72,7 +73,11 @@ class JoinRoutes:
         if scheme != JOIN_SCHEME:
             raise AuthenticationError(f"expected the header 'Authorization: {JOIN_SCHEME} <key>'")
         key = parse_parameter("key", key, Digest)
-        body = msgspec.json.decode(await read_small_body(request, JOIN_BYTES_MAX), type=JoinRequest)
+        content = await read_small_body(request, JOIN_BYTES_MAX)
+        try:
+            body = msgspec.json.decode(content, type=JoinRequest)
+        except RecursionError:
+            raise RequestError(400, "bad_request", "the body is nested too deeply") from None
         if self._node.waiting_reason:  # it may name a box
             raise UnavailableError(f"{self._node.config.id} is not ready")
         return create_json_reply(await self._joins.join_box(body, key))
@@ -105,8 +110,8 @@ class JoinRoutes:
             if old is None:
                 raise RequestError(404, "unknown_token", f"the fleet has no join token {token_id}")
             if command == "revoke":
-                return replace(old, is_revoked=True)
-            if old.is_revoked:
+                return old.mark_revoked(self._node.config.restored_version)
+            if old.has_ended(self._joins.authority_ids):
                 raise CommandRefusedError(f"join token {token_id} is revoked; create another")
             return self._renew_token(request, old)
 
@@ -115,13 +120,16 @@ class JoinRoutes:
 
     def _create_token(self, request: web.Request) -> StoredToken:
         query, (use_count, expires_at_s) = request.query, _parse_limits(request)
-        accepts_small_steps = query.get("accept_small_steps", "false")
+        authority_ids = [
+            parse_parameter("authority", x, Identifier) for x in query.getall("authority", [])
+        ]
         return StoredToken(
             secret_hash=parse_parameter("hash", query.get("hash"), Digest),
             remaining_uses=use_count,
             expires_at_s=expires_at_s,
             tags=BoxEntry().update_tags("a box", parse_tags(query.getall("tag", []))).tags,
-            accepts_small_steps=parse_parameter("accept_small_steps", accepts_small_steps, bool),
+            accepts_small_steps=_parse_acceptance(request),
+            authority_ids=tuple(authority_ids) or self._joins.authority_ids,
             restored_version=self._node.config.restored_version,
         )
 
@@ -137,6 +145,8 @@ class JoinRoutes:
             remaining_uses=use_count,
             expires_at_s=expires_at_s,
             restored_version=self._node.config.restored_version,
+            accepts_small_steps=old.accepts_small_steps or _parse_acceptance(request),
+            authority_ids=old.authority_ids or self._joins.authority_ids,
             renewal_count=old.renewal_count + 1,
             last_command_id=precondition.command_id,
         )
@@ -147,10 +157,17 @@ class JoinRoutes:
         for box_id, entry in self._node.registry.entries.items():
             if entry.join:
                 box_ids[entry.join.token_id].append(box_id)
+        has_small_steps = await self._has_small_steps()
+
+        def get_state(token: StoredToken) -> TokenState:
+            state = token.get_state(self._node.config.restored_version, self._joins.authority_ids)
+            is_blocked = state == "valid" and has_small_steps and not token.accepts_small_steps
+            return "suspended" if is_blocked else state
+
         return [
             TokenSummary(
                 id=token_id,
-                state=token.get_state(self._node.config.restored_version),
+                state=get_state(token),
                 remaining_uses=token.remaining_uses,
                 expires_at=format_time(datetime.fromtimestamp(token.expires_at_s, UTC)),
                 tags=token.tags,
@@ -163,6 +180,11 @@ class JoinRoutes:
 def _parse_token_id(request: web.Request) -> str:
     token_id: str = parse_parameter("id", request.match_info["name"], Identifier)
     return token_id
+
+
+def _parse_acceptance(request: web.Request) -> bool:
+    text = request.query.get("accept_small_steps", "false")
+    return bool(parse_parameter("accept_small_steps", text, bool))
 
 
 def _parse_limits(request: web.Request) -> tuple[int, float]:

@@ -5,6 +5,7 @@ GET  /v1/backup/{round}/{digest}/{kind}       one blob of its catalog
 POST /v1/replica/backup                       UnconfirmedIndex, which needs no quorum
 GET  /v1/replica/backup/{round}/{digest}/{kind}   one blob of its catalog
 POST /v1/replica/operator-credential          the operator's new credential, as text
+GET  /v1/replica/keys                         DeployedKeys
 
 A halted replica answers them, since the fleet continues from its own backup.
 """
@@ -20,7 +21,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
 from mirabel.coordinator.api.revocation_sync import RevocationSync
 from mirabel.coordinator.fleet.access import GENERATIONS_PREFIX
-from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX, decode_token
+from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX, decode_token, read_authority_ids
 from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import encode_last_reports
@@ -34,7 +35,8 @@ from mirabel.coordinator.storage.backup import (
     UnconfirmedIndex,
 )
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.security.credentials import OPERATOR_NAME, verify_authorization
+from mirabel.security.credentials import OPERATOR_NAME, compute_key_id, verify_authorization
+from mirabel.wire.operator import KEYS_PATH, DeployedKeys
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +45,8 @@ class MaintenanceRoutes:
     def __init__(self, node: Node, revocations: RevocationSync) -> None:
         self._node = node
         self._revocations = revocations
+        secret_ids = tuple(map(compute_key_id, node.secret.split()))
+        self._keys = DeployedKeys(secret_ids, read_authority_ids(node.config.tls))
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -54,6 +58,7 @@ class MaintenanceRoutes:
                 self._get_unconfirmed_blob,
                 allow_head=False,
             ),
+            web.get(KEYS_PATH, self._get_keys),
             web.get("/v1/replica/operator-credential", self._get_operator_revision),
             web.post("/v1/replica/operator-credential", self._post_operator_credential),
         ]
@@ -82,7 +87,7 @@ class MaintenanceRoutes:
     async def _create_index(self, head: Head, entries: dict[str, Entry]) -> BackupIndex:
         node = self._node
         revision = max((entry.revision for entry in entries.values()), default=0)
-        return BackupIndex(
+        index = BackupIndex(
             fleet_id=node.config.fleet.fleet_id,
             model=node.config.fleet.model,
             head=head,
@@ -104,8 +109,9 @@ class MaintenanceRoutes:
             },
             fleet_revision=(node.config.restored_version, revision),
             created_at_s=time.time(),
-            last_reports=encode_last_reports(node.monitor),
         )
+        last_reports = encode_last_reports(node.monitor, msgspec.json.encode(index))
+        return msgspec.structs.replace(index, last_reports=last_reports)
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         await self._node.admit_request(request, "operator", allows_halt=True)
@@ -125,6 +131,10 @@ class MaintenanceRoutes:
             if await asyncio.to_thread(compute_digest, content) != key.digest:
                 raise
         return await self._node.port.transfers.send_content(request, key.digest, content)
+
+    async def _get_keys(self, request: web.Request) -> web.Response:
+        verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
+        return create_json_reply(self._keys)
 
     async def _get_operator_revision(self, request: web.Request) -> web.Response:
         await self._node.admit_request(request, "replica", allows_halt=True)

@@ -1,5 +1,6 @@
 """The operator's changes of a box. Each writes its generation and its entry in one transaction."""
 
+import time
 from collections.abc import Callable, Mapping
 
 import msgspec
@@ -115,6 +116,7 @@ class BoxCommands:
             int(generation.value),
             msgspec.json.decode(entry.value, type=BoxEntry),
             (self._restored_version, max(generation.revision, entry.revision)),
+            time.time(),
         )
 
 

@@ -2,12 +2,16 @@
 
 import time
 from collections.abc import Callable
+from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.structs import Message
+from mirabel.coordinator.config import TlsSettings
 from mirabel.coordinator.metadata import Entry, MetadataStore
 from mirabel.coordinator.protocol.fences import swap_if_authorized
+from mirabel.security.certificates import list_key_ids
 from mirabel.wire.joins import TokenState
 
 TOKENS_PREFIX = "v1/join-tokens/"
@@ -23,15 +27,35 @@ class StoredToken(Message, frozen=True, kw_only=True):
     is_revoked: bool = False
     renewal_count: int = 0  # the revision for a `Precondition`, which no join changes
     last_command_id: int | None = None
+    # Of the last restore before its revocation, which listed only the boxes in that store.
+    revoked_restored_version: int = 0
+    authority_ids: tuple[str, ...] = ()  # that the fleet trusted at its creation
 
-    def get_state(self, restored_version: int) -> TokenState:
+    def mark_revoked(self, restored_version: int) -> Self:
         if self.is_revoked:
+            return self
+        return replace(self, is_revoked=True, revoked_restored_version=restored_version)
+
+    def has_ended(self, authority_ids: tuple[str, ...]) -> bool:
+        """It ends when a later authority signs. `authority_ids` is from `read_authority_ids`."""
+        is_checked = bool(self.authority_ids and authority_ids)
+        return self.is_revoked or (is_checked and authority_ids[0] not in self.authority_ids)
+
+    def get_state(self, restored_version: int, authority_ids: tuple[str, ...]) -> TokenState:
+        if self.has_ended(authority_ids):
             return "revoked"
         if not self.remaining_uses:
             return "exhausted"
         if time.time() >= self.expires_at_s:
             return "expired"
         return "valid" if self.restored_version == restored_version else "suspended"
+
+
+def read_authority_ids(tls: TlsSettings | None) -> tuple[str, ...]:
+    """Return the authorities that a replica trusts. The first has signed its certificate."""
+    if tls is None:
+        return ()
+    return list_key_ids(tls.ca_file.read_bytes(), tls.certificate_file.read_bytes())
 
 
 def decode_token(content: bytes) -> StoredToken:

@@ -18,7 +18,12 @@ from mirabel.common.structs import Message
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.fleet.access import compute_next_generation
 from mirabel.coordinator.fleet.box_commands import BoxCommands
-from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX, StoredToken, read_token
+from mirabel.coordinator.fleet.join_tokens import (
+    TOKENS_PREFIX,
+    StoredToken,
+    read_authority_ids,
+    read_token,
+)
 from mirabel.coordinator.fleet.registry import BoxEntry, JoinRecord
 from mirabel.coordinator.metadata import Entry
 from mirabel.coordinator.node import Node
@@ -49,6 +54,7 @@ class JoinService:
         self._commands = BoxCommands(self._store, node.access, node.registry)
         tls = node.config.tls
         self._ca_pem = tls.ca_file.read_text(encoding="utf-8-sig") if tls else None
+        self.authority_ids = read_authority_ids(tls)
         # Joins conflict on their token's key. This also bounds what strangers ask of the store.
         self._lock = asyncio.Lock()
 
@@ -83,12 +89,13 @@ class JoinService:
             (generation_key, stored_generation), (entry_key, stored_entry) = entries.items()
             generation = int(stored_generation.value)
             entry = msgspec.json.decode(stored_entry.value, type=BoxEntry)
-            for known in (entry.join, certificate.record if certificate else None):
-                if record := _match_record(known, key_hash, generation):
-                    return record, entry
+            if record := _match_record(entry.join, key_hash, generation):
+                return record, entry
             is_new, changes = not (generation or stored_entry.revision), {}
-            if is_new and certificate and certificate.restored_version < self._restored_version:
-                record, tags = certificate.record, certificate.tags  # it joined after the backup
+            if certificate and self._was_join_lost(certificate, entry, generation):
+                await self._check_lost_join(certificate)
+                record = certificate.record
+                tags = certificate.tags | ({} if entry.join else entry.tags)
             else:
                 try:
                     token_id, token, revision = await self._read_valid_token(request)
@@ -99,15 +106,41 @@ class JoinService:
                     raise
                 self._check_unused_id(box_id, is_new)
                 generation = compute_next_generation(0, secrets.randbits(COMMAND_ID_BITS))
-                record, tags = JoinRecord(token_id, key_hash, generation), token.tags
+                record, tags = (
+                    JoinRecord(token_id, key_hash, generation, self._restored_version),
+                    token.tags,
+                )
                 token = replace(token, remaining_uses=token.remaining_uses - 1)
                 changes[TOKENS_PREFIX + token_id] = Entry(msgspec.json.encode(token), revision)
             entry = BoxEntry(tags=tags, restored_version=self._restored_version, join=record)
             changes[generation_key] = Entry(b"%d" % record.generation, stored_generation.revision)
-            changes[entry_key] = Entry(msgspec.json.encode(entry), 0)
+            changes[entry_key] = Entry(msgspec.json.encode(entry), stored_entry.revision)
             if await self._store.swap_entries(changes):
                 logger.info("box_joined", extra={"box_id": box_id, "token_id": record.token_id})
                 return record, entry
+
+    def _was_join_lost(self, certificate: _Certificate, entry: BoxEntry, generation: int) -> bool:
+        """Return whether a restore has lost the certificate's join. Nothing else gives it a say."""
+        record = certificate.record
+        if certificate.restored_version >= self._restored_version or not record.generation:
+            return False
+        if entry.join is None:
+            is_restored = entry.restored_version < self._restored_version
+            return generation == 0 or (generation == record.generation and is_restored)
+        # Another box took the id while it was free, and the earlier join wins.
+        is_earlier = record.restored_version < entry.join.restored_version
+        return is_earlier and entry.join.generation == generation
+
+    async def _check_lost_join(self, certificate: _Certificate) -> None:
+        """The operator who revoked its token after the restore could not see this box."""
+        token_id = certificate.record.token_id
+        token, _ = await read_token(self._store, token_id)
+        if token and token.revoked_restored_version > certificate.restored_version:
+            message = (
+                f"join token {token_id} was revoked after a restore had lost the join of "
+                f"{certificate.box_id}; only `mirabel enroll` admits that box again"
+            )
+            raise RequestError(403, "revoked", message)
 
     async def _read_valid_token(self, request: JoinRequest) -> tuple[str, StoredToken, int]:
         if request.token_id is None or request.token_secret is None:
@@ -118,13 +151,13 @@ class JoinService:
         token, revision = await read_token(self._store, request.token_id)
         if not (token and hmac.compare_digest(token.secret_hash, hash_key(request.token_secret))):
             raise AuthenticationError(f"the fleet has no join token {request.token_id}")
-        if (state := token.get_state(self._restored_version)) != "valid":
+        if (state := token.get_state(self._restored_version, self.authority_ids)) != "valid":
             remedy = "; see `mirabel join-token --renew`" * (state != "revoked")
             raise RequestError(403, state, f"join token {request.token_id} is {state}{remedy}")
         if not token.accepts_small_steps and await self._has_small_steps():
             message = (
                 "the fleet has shared steps of one or two boxes, so a join needs a token that was "
-                "created with --accept-small-steps"
+                "created or renewed with --accept-small-steps"
             )
             raise RequestError(403, "small_steps", message)
         return request.token_id, token, revision

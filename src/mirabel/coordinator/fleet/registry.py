@@ -27,6 +27,7 @@ class JoinRecord(Message, frozen=True):
     token_id: str
     key_hash: str  # of the key with which the box repeats its join
     generation: int  # that the join wrote
+    restored_version: int = 0  # of the last restore before the join
 
 
 class BoxEntry(Message, frozen=True):
@@ -58,6 +59,7 @@ class BoxSnapshot(Message, frozen=True):
     generation: int
     entry: BoxEntry
     fleet_revision: FleetRevision
+    read_at_s: float = 0.0  # Unix time, by the replica's clock
 
     def is_after(self, other: Self) -> bool:
         # A restore from another directory lowers a generation, so its successor can be lower too.

@@ -58,6 +58,7 @@ class _SavedReports(Message, frozen=True):
     format: Literal[1, 2]  # 2 added `AgedReport.late_age_s`
     saved_at: float  # Unix time
     reports: AgedReports
+    backup_index: bytes = b""  # see `backup_download.recover_index`
 
 
 def list_reports(monitor: FleetMonitor) -> AgedReports:
@@ -72,8 +73,10 @@ def list_reports(monitor: FleetMonitor) -> AgedReports:
     return list(map(AgedReport, contents, *(column[mask].tolist() for column in columns)))
 
 
-def encode_last_reports(monitor: FleetMonitor) -> bytes:
-    return msgspec.msgpack.encode(_SavedReports(2, time.time(), list_reports(monitor)))
+def encode_last_reports(monitor: FleetMonitor, backup_index: bytes = b"") -> bytes:
+    return msgspec.msgpack.encode(
+        _SavedReports(2, time.time(), list_reports(monitor), backup_index)
+    )
 
 
 async def restore_reports(
