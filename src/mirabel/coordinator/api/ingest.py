@@ -144,18 +144,24 @@ class Ingest:
         return self._update_bytes_max
 
     async def receive_upload(self, request: web.Request, claim: UploadClaim) -> bool:
-        """Return `True` if a receipt is due, or `False` once the box's update is held."""
+        """Return `True` if a receipt is due, or `False` once a majority holds the box's update."""
         if not await self._check_claim(claim):
             return True
         held = self._replica.find_valid_upload(claim.round, claim.box_id)
         # A box whose reply was lost resumes at the end, and the spool no longer has that file.
-        if claim.offset == claim.size and held is not None and held.digest == claim.digest:
+        if held is not None and (claim.offset, held.digest) != (claim.size, claim.digest):
+            held = None
+        if held is not None and self._replica.sync.is_on_majority(held):
             return False
         if self._started[0] < claim.round:
             self._started = (claim.round, set())
         self._started[1].add(claim.box_id)
         try:
-            await self._receive_body(request, claim)
+            if held is not None:
+                async with self._reserve_memory(held.size):
+                    await self._replica.sync.forward_held_upload(held)
+            else:
+                await self._receive_body(request, claim)
         except InvalidUpdateError:
             self._started[1].discard(claim.box_id)
             raise

@@ -62,6 +62,8 @@ class PeerRoutes:
             )
             await asyncio.to_thread(_check_digest, payload, digest)
         reply, content = await self._node.replica.acceptor.handle_request(message, payload)
+        if isinstance(message, StoreUpload):
+            self._node.replica.uploads.record_peer_copy(message.entry)
         if prefix_digest := request.query.get("prefix"):
             # The caller has that part from a cut transfer.
             offset = parse_parameter("offset", request.query.get("offset"), NonNegativeInt)
@@ -99,7 +101,10 @@ class PeerRoutes:
     ) -> tuple[UploadEntry, Bytes, bool]:
         reading = self._executor.submit(_read_upload, spool, path, size)
         entry, payload, file = await asyncio.wrap_future(reading)
-        return entry, payload, self._node.replica.uploads.index_upload(entry, file)
+        uploads = self._node.replica.uploads
+        is_new = uploads.index_upload(entry, file)
+        uploads.record_peer_copy(entry)
+        return entry, payload, is_new
 
     async def _post_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat, _ = await self._read_frame(request, Heartbeat)

@@ -287,7 +287,11 @@ class Replica:
         head = self.view.get_head()
         if round_number >= head.round:
             entry = self.find_valid_upload(round_number, box_id)
-            return UploadStatus("stored", entry.digest) if entry else UploadStatus("unknown")
+            if entry is None:
+                return UploadStatus("unknown")
+            if not self.sync.is_on_majority(entry):  # its box then resumes at the end
+                return UploadStatus("partial", entry.digest, entry.size)
+            return UploadStatus("stored", entry.digest)
         # A close makes every unfinished upload ask at once, and one read must serve them all.
         async with self._round_statuses_lock:
             if self._round_statuses[0] != round_number:

@@ -20,7 +20,8 @@ from mirabel.coordinator.protocol.messages import (
     UploadEntry,
 )
 from mirabel.coordinator.protocol.quorum import ReplicaSet
-from mirabel.coordinator.protocol.uploads import UploadStore
+from mirabel.coordinator.protocol.uploads import UploadStore, read_verified
+from mirabel.coordinator.storage.disk import CorruptDataError
 
 # A live replica beyond the majority gets this long to take an update. It then fetches it itself.
 FORWARD_LINGER_S = 0.5
@@ -51,12 +52,33 @@ class UploadSync:
 
         That is no promise: the copies are unsynced, and a close may have started without them.
         """
-        if self._uploads.find_substitute(entry) == entry:
+        if (held := self._uploads.find_substitute(entry)) == entry:
             closer_id = self._get_flood_closer(entry)
             linger_s = None if closer_id else FORWARD_LINGER_S
             await self._replicas.write_majority(
                 StoreUpload(entry), payload, linger_s=linger_s, preferred_id=closer_id
             )
+            self._uploads.record_copy_count(entry, self._replicas.majority)
+        elif held is not None:
+            await self.forward_held_upload(held)
+
+    def is_on_majority(self, entry: UploadEntry) -> bool:
+        """An update is held before it is forwarded, and stays if that fails."""
+        has_receipt = entry.generation is None  # from before release 0.5.0
+        return has_receipt or self._uploads.get_copy_count(entry) >= self._replicas.majority
+
+    async def forward_held_upload(self, entry: UploadEntry) -> None:
+        """Return when a majority has held `entry`, which `uploads` must hold."""
+        if self.is_on_majority(entry):
+            return
+        if (upload := self._uploads.find_upload(entry.round, entry.box_id, entry.digest)) is None:
+            raise UnavailableError(f"this replica no longer holds update {entry.digest}")
+        try:
+            payload = await asyncio.to_thread(read_verified, upload)
+        except CorruptDataError as error:
+            self._uploads.discard_upload(upload)
+            raise UnavailableError(str(error)) from None
+        await self.forward_upload(upload.entry, payload)
 
     async def list_holders(self, round_number: int) -> dict[UploadEntry, list[str]]:
         """Ask a majority, which intersects the one that held an update when it was accepted."""
@@ -117,6 +139,7 @@ class UploadSync:
                 )
                 if await asyncio.to_thread(compute_digest, payload) == entry.digest:
                     await self._uploads.add_upload(entry, payload)
+                    self._uploads.record_peer_copy(entry)
             except UnavailableError as error:
                 if isinstance(error, RefusalError) or not self._replicas.is_responsive(replica_id):
                     failed_ids.add(replica_id)

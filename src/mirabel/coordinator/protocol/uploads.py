@@ -52,6 +52,7 @@ class UploadStore:
         self._unsummed: dict[object, tuple[Architecture, UploadEntry, Bytes]] = {}  # oldest first
         self._uploads: dict[int, dict[str, list[HeldUpload]]] = {}  # by round and box
         self._arrivals: dict[int, list[UploadEntry]] = {}  # by round; it only grows
+        self._copy_counts: dict[int, dict[UploadEntry, int]] = {}  # by round; only those above 1
         self.added_at = float("-inf")  # of the latest upload, on the event loop's clock
 
     def get_uploads(self, round_number: int) -> dict[str, list[HeldUpload]]:
@@ -73,6 +74,20 @@ class UploadStore:
             if held.generation == entry.generation and is_same_update:
                 return held
         return None
+
+    def get_copy_count(self, entry: UploadEntry) -> int:
+        """Return how many replicas are known to have held an update that this one holds."""
+        return self._copy_counts.get(entry.round, {}).get(entry, 1)
+
+    def record_copy_count(self, entry: UploadEntry, count: int) -> None:
+        if entry.round in self._uploads:
+            self._copy_counts.setdefault(entry.round, {})[entry] = max(
+                count, self.get_copy_count(entry)
+            )
+
+    def record_peer_copy(self, entry: UploadEntry) -> None:
+        """Call this once `entry` has arrived from a peer, which therefore holds it too."""
+        self.record_copy_count(entry, 2)
 
     def index_upload(self, entry: UploadEntry, file: PayloadFile) -> bool:
         """Take ownership of `file`. Return whether the update is new."""
@@ -125,6 +140,7 @@ class UploadStore:
     def prune_rounds(self, decided_round: int) -> None:
         for round_number in [number for number in self._uploads if number <= decided_round]:
             del self._arrivals[round_number]
+            self._copy_counts.pop(round_number, None)
             for uploads in self._uploads.pop(round_number).values():
                 for upload in uploads:
                     upload.file.remove()
