@@ -442,6 +442,8 @@ class Node:
         warnings += self.monitor.list_warnings() + self.outdated_state.warnings
         if failure := self.replica.catch_up_failures.get_lasting_failure():
             warnings += (failure,)
+        elif self.peers.states and (unproven := self.replica.archive.describe_unproven_files()):
+            warnings += (unproven,)
         if len(warnings) > len(self._warnings):
             logger.warning("fleet_warnings", extra={"warnings": warnings})
         self._warnings = warnings

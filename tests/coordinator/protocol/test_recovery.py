@@ -10,6 +10,7 @@ from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import Recover, RefusalError, Reply, UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.recovery import Recovery
+from mirabel.coordinator.storage import blobs as blobs_module
 from mirabel.coordinator.storage.blobs import BlobKey, BlobStore
 from tests.support.protocol_simulation.disk import SimulatedDisk
 
@@ -123,3 +124,29 @@ async def test_peer_with_a_failed_disk_counts_as_silent(
 async def test_full_disk_needs_no_copies_only_if_it_is_current(disk_is_current, expected):
     peers = HoldingPeers(is_ready=False)
     assert await try_recovery(peers, "abc", disk_is_current, is_disk_full=True) == expected
+
+
+class ListingPeers:
+    """Both list every blob, and only `c` can read them."""
+
+    async def call(self, replica_id, request, payload=b""):
+        if isinstance(request, Recover):
+            return Reply(incarnations={}, blobs=tuple(CONTENTS)), b""
+        if replica_id == "b":
+            raise RefusalError("unreadable", "it is corrupt")
+        return Reply(incarnations={}), CONTENTS[request.key].encode()
+
+
+async def test_recovery_copies_a_blob_that_a_majority_lists():
+    assert await try_recovery(ListingPeers(), "abc", False) == ["b", "c"]
+
+
+async def test_recovery_beside_a_ready_majority_first_verifies_every_history(monkeypatch):
+    monkeypatch.setattr(blobs_module, "VERIFIED_BYTES_MAX", 1)
+    disk, keys = SimulatedDisk(Random(0)), [BlobKey(index, "0" * 64, "history") for index in (1, 2)]
+    disk.replace_contents({key.file_name: b"damaged" for key in keys})
+    blobs = BlobStore(disk)
+    blobs.load_files()
+    recovery = Recovery(ReplicaSet("a", "abc", None, ListingPeers()), blobs, HeadView())
+    await recovery.recover_data(2, disk_is_current=True)
+    assert set(blobs.list_keys()) == set(CONTENTS)

@@ -58,6 +58,7 @@ def test_a_seed_replays_exactly():
         "commit_with_one_copy",
         "stale_leader_overwrites",
         "recovery_skips_blobs",
+        "recovery_counts_unverified_copies",
         "recovery_counts_restarted_peers",
         "recovery_skips_at_first_failure",
     ],

@@ -23,6 +23,9 @@ class SimulatedDisk:
             raise FileNotFoundError(errno.ENOENT, "No such file or directory", name)
         return self.cached[name]
 
+    def evict_file(self, name):
+        """`corrupt_byte` also changes the cache, so there is nothing to drop."""
+
     def read_blocks(self, name, offset, size):
         return self.read_file(name)[offset : offset + size]
 

@@ -28,6 +28,11 @@ def inject_fault(world, machine, kind):
     if kind in ("empty_disk", "old_disk", "corrupt_file") and others_lost >= len(machines) // 2:
         return False
     needs_healthy_fleet = kind in ("damaged_trusted_disk", "hung_disk", "successive_empty_disks")
+    if kind == "damage_then_empty_disks":  # only in worlds that name it, and once
+        histories = [name for name in machine.blob_disk.cached if name.endswith(".history")]
+        if world.fault_counts[kind] or len(histories) < 2:
+            return False
+        needs_healthy_fleet = True
     if needs_healthy_fleet and not all(map(_is_healthy, machines)):
         return False
     world.fault_counts[kind] += 1
@@ -40,6 +45,8 @@ def inject_fault(world, machine, kind):
             machine.restore_snapshot(random.choice(snapshots))
         case "successive_empty_disks":  # only in worlds that name it
             world.start_outside(_empty_disks_successively(world, machine))
+        case "damage_then_empty_disks":
+            world.start_outside(_damage_then_empty_disks(world, machine))
         case "cluster_power_loss":
             for item in machines:
                 if item.process is not None:
@@ -82,6 +89,20 @@ async def _empty_disks_successively(world, first_machine):
             await asyncio.sleep(0.005)
         if world.is_faulty:
             inject_fault(world, machines[index % len(machines)], "empty_disk")
+
+
+async def _damage_then_empty_disks(world, damaged):
+    """One replica restarts with damaged histories. The others then lose their disks in turn."""
+    world.restart_delay_max_s = 0.01
+    _crash_machine(world, damaged, loses_power=True)
+    damaged.mark_data_lost()
+    for name in [name for name in damaged.blob_disk.cached if name.endswith(".history")]:
+        damaged.blob_disk.corrupt_byte(name, 0)
+    for machine in world.machines.values():
+        while not all(map(_is_healthy, world.machines.values())):
+            await asyncio.sleep(0.005)
+        if machine is not damaged:
+            inject_fault(world, machine, "empty_disk")
 
 
 def _crash_machine(world, machine, loses_power, delay_min_s=0):

@@ -38,8 +38,8 @@ PLANTED_BUGS = {
     "accepted_with_one_copy": (
         UploadSync,
         "forward_upload",
-        "self._uploads.find_substitute(entry) == entry",
-        "False",
+        "if (held := ",
+        "if (held := None) and (",
     ),
     "close_ignores_revocations": (Revocations, "is_valid", "return", "return True or"),
     "close_trusts_cached_revocations": (
@@ -86,6 +86,15 @@ PLANTED_BUGS = {
         "_, expected_revision = await self.read_head(); entries = {",
     ),
     "recovery_skips_blobs": (Recovery, "_find_missing", "reply.blobs", "()"),
+    "recovery_counts_unverified_copies": [
+        (Recovery, "recover_data", "self._blobs.has_unverified_blobs", "False"),
+        (
+            Recovery,
+            "_find_missing",
+            "return holders",
+            "return {key: ids for key, ids in holders.items() if len(ids) < 2}",
+        ),
+    ],
     "recovery_trusts_recovering_peers": (Recovery, "recover_data", "reply.ready", "True"),
     "recovery_counts_restarted_peers": (
         Recovery,
@@ -120,6 +129,7 @@ FOCUSED_SEARCHES = {
     "swap_ignores_revocations": (3, ["pause"], "swap request"),
     "revocation_leaves_no_marker": (3, ["pause"], "swap request"),
     "superseded_acknowledgement_counts": (3, ["empty_disk"]),
+    "recovery_counts_unverified_copies": (3, ["damage_then_empty_disks"]),
     "incarnation_repeats": (3, ["empty_disk"]),
     "recovery_trusts_recovering_peers": (5, ["empty_disk", "partition"]),
     "recovery_counts_restarted_peers": (5, ["successive_empty_disks"], "Recover request"),
@@ -146,7 +156,15 @@ def find_first_violation(bug, seed_count):
 
 @contextlib.contextmanager
 def plant_bug(name):
-    owner, function_name, original, replacement = PLANTED_BUGS[name]
+    edits = PLANTED_BUGS[name]
+    with contextlib.ExitStack() as stack:
+        for edit in edits if isinstance(edits, list) else [edits]:
+            stack.enter_context(_edit_function(*edit))
+        yield
+
+
+@contextlib.contextmanager
+def _edit_function(owner, function_name, original, replacement):
     function = getattr(owner, function_name)
     source = textwrap.dedent(inspect.getsource(function))
     if original not in source:

@@ -16,6 +16,7 @@ from mirabel.coordinator.protocol import archive, history
 from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.replica import UploadRefusedError
 from mirabel.coordinator.rounds.commands import NO_PRECONDITION
+from mirabel.coordinator.storage import blobs
 from tests.support.protocol_simulation.checker import Checker, require
 from tests.support.protocol_simulation.event_loop import Process, VirtualTimeLoop
 from tests.support.protocol_simulation.faults import FAULT_KINDS, inject_fault
@@ -78,6 +79,7 @@ class World:
             linger_s = None if self.has_sparse_copies else archive.STORE_LINGER_S
             with (
                 mock.patch.object(history, "PACKED_MANIFEST_COUNT", 2),
+                mock.patch.object(blobs, "VERIFIED_BYTES_MAX", 1),
                 mock.patch.object(archive, "STORE_LINGER_S", linger_s),
             ):
                 loop.run_until_complete(self._run_phases())

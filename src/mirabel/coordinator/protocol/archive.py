@@ -49,6 +49,15 @@ class Archive:
         self._views = weakref.WeakValueDictionary[BlobKey, memoryview]()
         self._catalog: tuple[BlobKey, Catalog] | None = None
 
+    def describe_unproven_files(self) -> str | None:
+        """Return why this replica does not yet count as a copy of every manifest, or `None`."""
+        if count := self._blobs.count_unproven_histories():
+            return (
+                f"{self._replicas.own_id} has yet to verify or fetch {count} history files; "
+                "replace no other replica's disk until it has"
+            )
+        return None
+
     async def read_blob(self, key: BlobKey) -> bytes:
         """Return the verified content. Concurrent readers share one copy in memory."""
         content = self._cache.pop(key, None)
@@ -99,7 +108,7 @@ class Archive:
         """Remove what `head` no longer names, and fetch what it names and this replica lacks."""
         keys = [head.catalog, *(await self.read_catalog(head)).list_keys()]
         await self._blobs.prune_blobs(head.round - 1, set(keys))
-        await self._blobs.verify_next_blob()
+        await self._blobs.verify_next_blobs()
         failures = []
         history_count = 0
         for key in keys:

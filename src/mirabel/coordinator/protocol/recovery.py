@@ -10,6 +10,9 @@ That bound holds at each instant, but one disk after another may be lost during 
 peers are asked twice, and one counts only if both answers come from the same boot: at an instant
 between the two collections, all counted peers had the disks that their second answers describe.
 Likewise, an item is skipped only if each of its holders failed to read it before that instant.
+
+A peer may list a file that is damaged and that it has not read since. So recovery counts no listing
+as a copy, and fetches everything that this replica lacks.
 """
 
 import asyncio
@@ -17,7 +20,7 @@ import contextlib
 import errno
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 from mirabel.common.errors import OperationError
 from mirabel.common.files import Bytes, compute_digest
@@ -38,6 +41,8 @@ logger = logging.getLogger(__name__)
 
 INCARNATION_PREFIX = "incarnations/"
 COPY_CONCURRENCY = 64  # each copy takes a round trip
+LARGE_COPY_CONCURRENCY = 4  # each holds its blob in memory
+LARGE_BLOB_KINDS = ("model", "base", "delta", "dataset")
 # Recovery does without a peer that it does not need if that peer completes no read for this long.
 OPTIONAL_PEER_TIMEOUT_S = 5.0
 INCARNATION_CHECK_INTERVAL_S = 2.0
@@ -154,6 +159,10 @@ class Recovery:
         for reply in inventories.values():
             if reply.head is not None:
                 self._view.observe_head(reply.head, reply.remaining_s)
+        # Where no round waits for this replica, it is ready only once it has read every file.
+        if sum(reply.ready for reply in inventories.values()) >= self._replicas.majority:
+            while self._blobs.has_unverified_blobs:
+                await self._blobs.verify_next_blobs()
 
         while True:
             reader = _PeerReader(self._replicas, may_omit)
@@ -191,6 +200,8 @@ class Recovery:
         do_all_answer = len(inventories) == len(self._replicas.peer_ids)
         problem = None
         for item, holders in holders_by_item.items():
+            if len(holders) >= self._replicas.majority:
+                continue  # only a minority can have lost it, so it was pruned
             boot_ids = {inventories[replica_id].boot_id for replica_id in holders}
             if not (do_all_answer and boot_ids <= self._failed_boot_ids[item]):
                 problem = f"{', '.join(holders)} can no longer read {item.digest}"
@@ -219,25 +230,27 @@ class Recovery:
             for key in reply.blobs:
                 if key not in self._blobs:
                     holders[key].append(replica_id)
-        # What a majority holds without this replica needs no further copy.
-        return {item: ids for item, ids in holders.items() if len(ids) < self._replicas.majority}
+        return holders
 
     async def _copy_items(
         self, holders_by_item: Mapping[BlobKey, Sequence[str]], reader: _PeerReader
     ) -> dict[BlobKey, Sequence[str]]:
         """Return the part of `holders_by_item` that no holder can read."""
-        remaining = iter(holders_by_item.items())
+        large_items = (item for item in holders_by_item if item.kind in LARGE_BLOB_KINDS)
+        small_items = (item for item in holders_by_item if item.kind not in LARGE_BLOB_KINDS)
         unreadable = {}
 
-        async def copy_remaining() -> None:
-            for item, holders in remaining:
+        async def copy_remaining(remaining: Iterator[BlobKey]) -> None:
+            for item in remaining:
+                holders = holders_by_item[item]
                 content = await reader.read_item(item, holders)
                 if content is None:
                     unreadable[item] = holders
                 else:
                     await self._blobs.write_blob(item, content)
 
-        workers = [copy_remaining() for _ in range(COPY_CONCURRENCY)]
+        workers = [copy_remaining(large_items) for _ in range(LARGE_COPY_CONCURRENCY)]
+        workers += [copy_remaining(small_items) for _ in range(COPY_CONCURRENCY)]
         for result in await asyncio.gather(*workers, return_exceptions=True):
             if result is not None:
                 raise result

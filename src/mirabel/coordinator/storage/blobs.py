@@ -1,7 +1,6 @@
 """Immutable, content-addressed files: models, deltas, manifests, catalogs and datasets."""
 
 import asyncio
-import contextlib
 import logging
 import re
 from collections.abc import Collection
@@ -14,6 +13,10 @@ from mirabel.common.structs import Digest, Message, NonNegativeInt
 from mirabel.coordinator.storage.disk import CorruptDataError, Disk, is_data_loss
 
 logger = logging.getLogger(__name__)
+
+# Of histories that the start verifies, and then each call of `verify_next_blobs`.
+VERIFIED_BYTES_MAX = 32 << 20
+RECHECKED_BYTES_MAX = 256 << 10  # on average, for each call that finds no unverified history
 
 BlobKind = Literal["model", "base", "delta", "manifest", "catalog", "details", "history", "dataset"]
 _NAME_PATTERN = re.compile(rf"(\d{{1,18}})-([0-9a-f]{{64}})\.({'|'.join(get_args(BlobKind))})")
@@ -39,7 +42,10 @@ class BlobStore:
         self._disk = disk
         # Whether each file is durable and intact. The others are tracked only to be pruned.
         self._files: dict[BlobKey, bool] = {}
-        self._unverified_keys: list[BlobKey] = []
+        self._unverified_keys: list[BlobKey] = []  # they are listed as intact until they are read
+        self._damaged_history_keys: set[BlobKey] = set()
+        self._recheck_keys: list[BlobKey] = []  # the rest of the current pass over every file
+        self._recheck_budget_bytes = 0
         self._failed_keys: set[BlobKey] = set()  # a read gave an error, which may be transient
 
     def __contains__(self, key: BlobKey) -> bool:
@@ -48,24 +54,45 @@ class BlobStore:
     def list_keys(self) -> list[BlobKey]:
         return [key for key, is_intact in self._files.items() if is_intact]
 
+    @property
+    def has_unverified_blobs(self) -> bool:
+        return bool(self._unverified_keys)
+
+    def count_unproven_histories(self) -> int:
+        """Count those that were not read yet, and the damaged ones that are not replaced yet."""
+        return len(self._unverified_keys) + len(self._damaged_history_keys)
+
     def load_files(self) -> None:
         """Index the blobs that match their digests. It blocks.
 
-        Histories are many and large, so they are left to `verify_next_blob`. Like every blob, each
+        Histories are many and large, so most are left to `verify_next_blobs`. Like every blob, each
         was synced before it got its name.
         """
         names = self._disk.list_files()
         self._disk.sync_files(name for name in names if not name.endswith(".history"))
-        for name in names:
+        history_bytes = 0
+        for name, size in names.items():
             if match := _NAME_PATTERN.fullmatch(name):
                 key = msgspec.convert((int(match[1]), match[2], match[3]), BlobKey)
-                self._files[key] = key.kind == "history" or self._read_verified(key) is not None
-        self._unverified_keys = [key for key in self._files if key.kind == "history"]
+                history_bytes += size * (key.kind == "history")
+                if key.kind == "history" and history_bytes > VERIFIED_BYTES_MAX:
+                    self._unverified_keys.append(key)
+                    self._files[key] = True
+                else:
+                    self._files[key] = self._read_from_device(key) is not None
 
-    async def verify_next_blob(self) -> None:
+    async def verify_next_blobs(self) -> None:
+        """Read the histories that the start has left, and after those every file in turn."""
         if self._unverified_keys:
-            with contextlib.suppress(CorruptDataError):
-                await self.read_blob(self._unverified_keys.pop())
+            byte_count = 0
+            while self._unverified_keys and byte_count < VERIFIED_BYTES_MAX:
+                byte_count += await self._verify_blob(self._unverified_keys[-1])
+                self._unverified_keys.pop()
+            return
+        self._recheck_budget_bytes = min(self._recheck_budget_bytes, 0) + RECHECKED_BYTES_MAX
+        self._recheck_keys = self._recheck_keys or self.list_keys()
+        if self._recheck_keys and self._recheck_budget_bytes > 0:
+            self._recheck_budget_bytes -= await self._verify_blob(self._recheck_keys.pop())
 
     async def write_blob(self, key: BlobKey, content: Bytes) -> None:
         """Return once `content`, which the caller has checked against `key`, is durable."""
@@ -89,6 +116,7 @@ class BlobStore:
             if key.round <= decided_round and key not in retained:
                 self._files.pop(key, None)
                 self._failed_keys.discard(key)
+                self._damaged_history_keys.discard(key)
                 await asyncio.to_thread(self._disk.remove_file, key.file_name)
 
     async def _write_file(self, key: BlobKey, content: Bytes) -> None:
@@ -96,8 +124,23 @@ class BlobStore:
             await asyncio.to_thread(self._disk.replace_file, key.file_name, content)
             self._files[key] = True
             self._failed_keys.discard(key)
+            self._damaged_history_keys.discard(key)
         finally:
             self._files.setdefault(key, False)
+
+    async def _verify_blob(self, key: BlobKey) -> int:
+        """Forget the blob unless the device has it intact. Return its size in bytes, or 0."""
+        if key not in self:
+            return 0
+        if (content := await asyncio.to_thread(self._read_from_device, key)) is None:
+            self._files[key] = False
+        return len(content or b"")
+
+    def _read_from_device(self, key: BlobKey) -> bytes | None:
+        self._disk.evict_file(key.file_name)
+        if (content := self._read_verified(key)) is None and key.kind == "history":
+            self._damaged_history_keys.add(key)
+        return content
 
     def _read_verified(self, key: BlobKey) -> bytes | None:
         try:

@@ -1,5 +1,6 @@
 """The disk interface of the stores, and its implementation on a directory."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -39,6 +40,12 @@ def read_if_intact(path: Path) -> bytes:
         raise
 
 
+def evict_from_cache(path: Path) -> None:
+    """Make the next read of a synced file come from the device. That read reports any failure."""
+    with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def check_free_space(directory: Path) -> None:
     free_bytes = shutil.disk_usage(directory).free
     if free_bytes < FREE_BYTES_MIN:
@@ -53,6 +60,9 @@ class Disk(Protocol):
         """Return each file's size in bytes."""
 
     def read_file(self, name: str) -> bytes: ...
+
+    def evict_file(self, name: str) -> None:
+        """Make the next read of the file come from the device. It raises no error."""
 
     def replace_file(self, name: str, content: Bytes) -> None:
         """Replace the file atomically and durably."""
@@ -86,6 +96,9 @@ class DirectoryDisk:
 
     def read_file(self, name: str) -> bytes:
         return (self._directory / name).read_bytes()
+
+    def evict_file(self, name: str) -> None:
+        evict_from_cache(self._directory / name)
 
     def replace_file(self, name: str, content: Bytes) -> None:
         write_atomically(self._directory / name, content)

@@ -44,6 +44,9 @@ class MonitoredDisk:
         with self._time_operation():
             return self._disk.read_file(name)
 
+    def evict_file(self, name: str) -> None:
+        self._disk.evict_file(name)
+
     def read_blocks(self, name: str, offset: int, size: int) -> Bytes:
         with self._time_operation():
             return self._disk.read_blocks(name, offset, size)
