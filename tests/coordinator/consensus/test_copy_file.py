@@ -5,8 +5,10 @@ import pytest
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus import copy_file
+from mirabel.coordinator.consensus.incarnations import DiskMemory, DiskRecord, Incarnation, VoteMark
 from mirabel.coordinator.consensus.state import Generation, Transaction, create_seed, encode_record
 from mirabel.coordinator.metadata import Entry
+from tests.support.device_damage import simulate_device_damage
 from tests.support.replicas import create_configs
 
 GENERATION = Generation(3, "a")
@@ -46,3 +48,24 @@ def test_later_format_is_refused_rather_than_replaced(file, monkeypatch):
     monkeypatch.setattr(copy_file, "FORMAT", 3)
     with pytest.raises(OperationError, match="format is 4, expected 3"):
         file.read_copy()
+
+
+def test_memory_of_the_disks_is_saved_with_each_write_and_survives_a_torn_one(file):
+    incarnation = Incarnation(2**40, "a" * 24)
+    record = DiskRecord(incarnation, VoteMark(incarnation, Generation(2**40, "b" * 24), 2**40))
+    memory = DiskMemory(incarnation, {str(index) * 64: record for index in range(5)})
+    file.memory = memory
+    file.append_records([])
+    header = file.path.read_bytes()[:512]
+    file.memory = DiskMemory()
+    file.append_records(RECORDS[2:])
+    file.path.write_bytes(content := header + file.path.read_bytes()[512:])
+    assert (file.read_copy()[1].revision, file.memory) == (2, memory)
+    file.path.write_bytes(content.replace(b"b" * 24, b"c" * 24, 1))
+    assert file.read_copy() is None
+
+
+def test_check_reads_the_device_and_not_the_page_cache(file, monkeypatch):
+    with simulate_device_damage(monkeypatch, file.path):
+        assert file.read_copy() is not None
+        assert not file.is_intact()

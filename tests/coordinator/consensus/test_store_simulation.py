@@ -1,25 +1,25 @@
 """The store's protocol in the seeded simulation. The benchmark `simulate_store` runs more."""
 
 import asyncio
+import functools
 
 import pytest
 
 from mirabel.coordinator.consensus.messages import Join, PeerError
 from tests.support.store_simulation.planted_bugs import PLANTED_BUGS, plant_bug
-from tests.support.store_simulation.schedules import SCHEDULES
-from tests.support.store_simulation.world import run_seed
+from tests.support.store_simulation.schedules import SCHEDULES, partition_with_a_replaced_machine
+from tests.support.store_simulation.world import World, run_seed
 
 # By planted bug: the seed and the number of replicas that expose it, if (0, 3) does not.
 EXPOSING_CASES = SCHEDULES | {
-    "vote before recovery": (45, 5),
-    "vote without comparing digests": (23, 3),
-    "every disk counts as current": (2, 3),
-    "record checksum unchecked": (7, 3),
-    "promise before the save": (4, 5),
-    "seed by any majority": (0, 5),
+    "vote before recovery": (25, 5),
+    "vote without comparing digests": (15, 3),
+    "every disk counts as current": (74, 3),
+    "record checksum unchecked": (88, 5),
+    "promise before the save": (3, 3),
+    "seed by any majority": (10, 3),
     "seed from the shortest copy": (0, 5),
-    "seed from an earlier generation": (1, 5),
-    "seed ignores a fork": (23, 5),
+    "seed from an earlier generation": (1, 3),
 }
 
 
@@ -29,6 +29,20 @@ def test_random_faults_lose_no_confirmed_write_and_writes_resume(seed, replica_c
     world = run_seed(seed, replica_count)
     assert world.violations == []
     assert world.counts["writes"] > 5
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("seed", range(4))
+def test_two_machines_with_one_id_lose_no_confirmed_write(seed, replica_count):
+    world = run_seed(seed, replica_count, World.inject_replacements)
+    assert world.violations == []
+    assert world.counts["writes"] > 5
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_replaced_machine_is_refused_although_its_successor_has_a_clone_of_its_disk(seed):
+    schedule = functools.partial(partition_with_a_replaced_machine, disk_kind="cloned")
+    assert run_seed(seed, 3, schedule).violations == []
 
 
 @pytest.mark.parametrize("catch_up_s", [0, 40])

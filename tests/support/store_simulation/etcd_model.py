@@ -35,6 +35,8 @@ class ModelLog:
     async def run_member(self, cluster, cursor):
         world = self._world
         await world.wait_for_delay(0.1)
+        if world.member_start_s:
+            await asyncio.sleep(world.member_start_s)
         model = world.clusters.setdefault(cluster.generation, ModelCluster(cluster.peer_urls))
         url = next(item for item in cluster.peer_urls if parse_replica_id(item) == self._machine.id)
         if model.members.get(url, "removed") is not None:
@@ -92,7 +94,7 @@ class ModelLog:
         reachable_count = sum(
             bool(log and log.cluster is cluster and log.url == url and log.defect != "hang")
             and not log._process.is_stopped
-            and self._world.is_connected(self._machine.id, log._machine.id, "etcd")
+            and self._world.is_connected(self._machine.name, log._machine.name, "etcd")
             for url, log in cluster.members.items()
         )
         return self.url in cluster.members and 2 * reachable_count > len(cluster.members)

@@ -18,11 +18,13 @@ NEW_DISK = StoredCopy(Generation(), None, may_bootstrap=True)
 class Machine:
     """It is also its process's `CopyStorage` and `Peers`. `disk` is replaced, never changed."""
 
-    def __init__(self, world, machine_id):
+    def __init__(self, world, machine_id, name=None):
         self._world, self.id = world, machine_id
+        self.name = name or machine_id  # in `cut_links`; two machines can have one id
         self.disk = NEW_DISK
         self.old_disks = [NEW_DISK]
         self.has_lost_disk = False  # until it has saved a state from its peers
+        self.is_record_restored = False  # the second record then proves a lost disk too
         self.is_disk_failing = False
         self.process = self.supervisor = self.log = None
 
@@ -35,7 +37,8 @@ class Machine:
         self.supervisor = Supervisor(
             Environment(self.id, peer_ids, self.id, 1.0, self, self.log, self, world.create_nonce)
         )
-        self.process.start_task(self.supervisor.run()).add_done_callback(world.check_exit)
+        supervisor, task = self.supervisor, self.process.start_task(self.supervisor.run())
+        task.add_done_callback(lambda _: world.check_exit(self, supervisor, task))
 
     def kill(self):
         if self.process is not None:
@@ -45,16 +48,17 @@ class Machine:
     async def load_copy(self):
         await self._world.wait_for_delay()
         disk, has_record = self.disk, self._world.has_second_record
+        is_proven = not self.has_lost_disk or self.is_record_restored
         return disk._replace(
             state=disk.state and disk.state.clone_state(),
-            is_current=has_record and not self.has_lost_disk,
-            is_old=has_record and self.has_lost_disk,
+            is_current=has_record and is_proven,
+            is_old=has_record and not is_proven,
             has_history=disk.has_history or (has_record and bool(self._world.confirmed)),
         )
 
-    async def replace_copy(self, promise, state):
+    async def replace_copy(self, promise, state, memory):
         acceptor = self.supervisor.acceptor
-        await self._write_disk(self.disk._replace(promise=promise, state=state))
+        await self._write_disk(self.disk._replace(promise=promise, state=state, memory=memory))
         if state is not None and state.generation == promise:
             self._world.seeded_generation = max(self._world.seeded_generation, promise)
             self.disk = self.disk._replace(may_bootstrap=False)
@@ -62,11 +66,11 @@ class Machine:
                 self.supervisor is None or self.supervisor.acceptor is not acceptor
             )
 
-    async def append_records(self, records):
+    async def append_records(self, records, memory):
         state = self.disk.state.clone_state()
         for record in records:
             state.apply_record(record)
-        await self._write_disk(self.disk._replace(state=state))
+        await self._write_disk(self.disk._replace(state=state, memory=memory))
 
     async def mark_incomplete(self):
         await self._world.wait_for_delay()
@@ -96,7 +100,9 @@ class Machine:
         """A request can arrive after its timeout, and at a later process of the peer."""
         world = self._world
         await world.wait_for_delay()
-        if world.is_message_lost() or not world.is_connected(self.id, peer.id, "api"):
+        if world.is_message_lost() or not world.is_connected(self.name, peer.name, "api"):
+            if world.is_cut_refused and not reply.done():
+                reply.set_result("no route to host")
             return
         outcome, request = "connection refused", msgspec.msgpack.decode(content, type=Request)
         if release := world.held_requests.get((peer.id, type(request))):

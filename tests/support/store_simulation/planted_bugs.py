@@ -7,6 +7,7 @@ import textwrap
 from mirabel.coordinator.consensus import seeding, state
 from mirabel.coordinator.consensus.acceptor import Acceptor
 from mirabel.coordinator.consensus.confirmed_store import ConfirmedStore
+from mirabel.coordinator.consensus.incarnations import DiskRecord
 from mirabel.coordinator.consensus.supervisor import Supervisor
 
 # By name: edits, each a function, a part of its source and the replacement for that part.
@@ -33,7 +34,11 @@ PLANTED_BUGS = {
         (ConfirmedStore._read_state, "newer_result != result", "False")
     ],
     "join without a confirmation": [
-        (ConfirmedStore.export_state, "await self._confirm_position(", "dict(position=")
+        (
+            ConfirmedStore._confirm_position,
+            "cast_votes))",
+            "cast_votes)) + 9 * bool(excluded_id)",
+        )
     ],
     "promise before the save": [(Supervisor._handle_prepare, "await acceptor.save_changes()", "")],
     "promises checked only once": [
@@ -48,6 +53,22 @@ PLANTED_BUGS = {
     ],
     "seed ignores a fork": [(seeding.select_base, "if not has_fork", "if True")],
     "revisions start again": [(state.create_seed, "base.revision", "0")],
+    "superseded disk takes part": [
+        (Acceptor._check_own_disk, "self.disks[self._environment.own_id]", "DiskRecord()"),
+        (Acceptor.is_vote_valid, "vote.incarnation is None", "True"),
+    ],
+    "incarnation is not announced": [
+        (Supervisor._handle_join, "request.incarnation is not None", "False")
+    ],
+    "incarnations are not saved": [(Acceptor._write_changes, "self.incarnation, self.disks", "")],
+    "old vote replaces the latest": [
+        (Supervisor.handle_request, "self.acceptor.observe_disks(request.disks)", ""),
+        (DiskRecord.merge_record, "max(self.latest_vote, other.latest_vote)", "other.latest_vote"),
+    ],
+    "votes are not saved": [(Acceptor.save_votes_periodically, "self._has_unsaved_votes", "False")],
+    "seed preempts a starting seed": [
+        (Supervisor._install_state, "message.cluster.is_new", "False")
+    ],
 }
 
 

@@ -3,9 +3,11 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import logging
 import random
 
+from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus.interfaces import StoredCopy
 from mirabel.coordinator.consensus.messages import Confirm, Poll
 from mirabel.coordinator.consensus.state import Generation
@@ -31,11 +33,15 @@ class World:
         self.has_second_record = seed % 2 == 1
         self.does_etcd_fork = seed % 8 >= 6
         self.machines = {f"r{index}": Machine(self, f"r{index}") for index in range(replica_count)}
+        self.former_machines = []  # replaced ones: they send requests, and receive none
+        self._replaced_ids = set()  # these count as lost disks until the next healthy fleet
         self.majority = replica_count // 2 + 1
         self.clusters, self.cut_links = {}, set()
         self.network = Process()
         self.processes = []
         self.is_faulty = False
+        self.is_cut_refused = False  # a request on a cut link then fails at once
+        self.member_start_s = 0.0  # added to the random time that a member takes to start
         self.held_requests = {}  # by recipient and type: an event that releases them
         self.seeded_generation = Generation()
         self.confirmed = {}  # the counter's values by revision, as clients have seen them
@@ -57,8 +63,15 @@ class World:
     def is_connected(self, source_id, target_id, kind):
         return source_id == target_id or (source_id, target_id, kind) not in self.cut_links
 
-    def check_exit(self, task):
-        if not task.cancelled():
+    def list_machines(self):
+        return [*self.machines.values(), *self.former_machines]
+
+    def check_exit(self, machine, supervisor, task):
+        if task.cancelled():
+            return
+        if isinstance(task.exception(), OperationError) and machine.id in self._replaced_ids:
+            self.network.start_task(self._restart_after_exit(machine, supervisor))
+        else:
             self.violations.append(f"a supervisor exited with {task.exception()!r}")
 
     def observe_reply(self, machine, request):
@@ -87,14 +100,68 @@ class World:
                 break
         self.counts.update(writes=len(self._written_values), generations=len(self.clusters))
 
+    async def inject_replacements(self):
+        """A machine is replaced while it runs. Partitions and other faults follow."""
+        for _ in range(PHASE_COUNT):
+            machine = self.random.choice(list(self.machines.values()))
+            self.replace_machine(machine, self.random.choice(["empty", "cloned"]))
+            await asyncio.sleep(self.random.choice([0.1, 1, 4]) * self.random.random())
+            self.is_faulty = True
+            for _ in range(self.random.randint(2, 6)):
+                machines = self.list_machines()
+                self.partition_network(self.random.sample(machines, len(machines) // 2))
+                for item in self.random.sample(machines, self.random.choice([0, 1, len(machines)])):
+                    self.restart_replica(item)
+                if self.random.random() < 0.3:
+                    self._inject_fault()
+                await asyncio.sleep(self.random.choice([0.3, 3, 15]) * self.random.random())
+            machine.kill()
+            self.former_machines.clear()
+            self.end_faults()
+            await self.wait_until_healthy()
+            self._replaced_ids.clear()
+            if self.violations:
+                break
+        self.counts.update(writes=len(self._written_values), generations=len(self.clusters))
+
+    def replace_machine(self, machine, disk_kind="empty"):
+        """Cut `machine` off, and return a new one that has its id and its address."""
+        self.counts[f"{disk_kind} replacement"] += 1
+        successor = Machine(self, machine.id, f"{machine.name}+")
+        successor.has_lost_disk = True
+        successor.disk = machine.disk if disk_kind == "cloned" else StoredCopy(Generation(), None)
+        self.machines[machine.id] = successor
+        self.former_machines.append(machine)
+        self._replaced_ids.add(machine.id)
+        self.partition_network([machine])
+        successor.start()
+        self.network.start_task(self._run_client(successor))
+        return successor
+
+    def partition_network(self, side):
+        self.cut_links = {
+            (source.name, target.name, port)
+            for source, target in itertools.permutations(self.list_machines(), 2)
+            if (source in side) != (target in side)
+            for port in ("api", "etcd")
+        }
+
+    async def _restart_after_exit(self, machine, supervisor):
+        if machine.supervisor is supervisor:
+            self.counts["exit"] += 1
+            self.restart_replica(machine)
+
     def restart_replica(self, machine):
         machine.kill()
         machine.start()
 
     def lose_disk(self, machine, kind=None):
         machine.kill()
-        lost_count = sum(item.has_lost_disk or item is machine for item in self.machines.values())
-        if lost_count < self.majority and not self.does_etcd_fork:
+        lost_ids = {key for key, item in self.machines.items() if item.has_lost_disk}
+        if (
+            len(lost_ids | self._replaced_ids | {machine.id}) < self.majority
+            and not self.does_etcd_fork
+        ):
             kind = kind or self.random.choice(["old", "old", "empty", "damaged"])
             self.counts[f"{kind} copy"] += 1
             machine.has_lost_disk = True
@@ -125,11 +192,11 @@ class World:
             case "pause" if machine.process:
                 machine.process.is_stopped = True
             case "cut link":
-                self.cut_links.add((machine.id, other.id, self.random.choice(["api", "etcd"])))
+                self.cut_links.add((machine.name, other.name, self.random.choice(["api", "etcd"])))
             case "isolate":
                 for port in self.random.choice([["api"], ["etcd"], ["api", "etcd"]]):
-                    self.cut_links |= {(machine.id, item.id, port) for item in machines}
-                    self.cut_links |= {(item.id, machine.id, port) for item in machines}
+                    self.cut_links |= {(machine.name, item.name, port) for item in machines}
+                    self.cut_links |= {(item.name, machine.name, port) for item in machines}
             case "restart all":
                 self.cut_links.clear()
                 for item in machines:
@@ -185,6 +252,9 @@ class World:
         with contextlib.suppress(MetadataUnavailableError):
             newest = self.newest
             entry = await store.read_key(KEY)
+            if entry and not entry.value.split()[0].isdigit():
+                self.violations.append(f"read {entry.value}, which no client has written")
+                return False
             revision, value = (entry.revision, int(entry.value.split()[0])) if entry else (0, 0)
             self._record_result(revision, value, entry and entry.value, newest)
             if writes:
@@ -214,11 +284,11 @@ class World:
         """A majority must have each confirmed write and each used promise, or be recovering."""
         write_count = promise_count = 0
         for machine in self.machines.values():
+            # A replaced machine may take its id back, and its successor's disk is then an old one.
+            is_lost = machine.has_lost_disk or machine.id in self._replaced_ids
             entry = machine.disk.state and machine.disk.state.entries.get(KEY)
-            write_count += (
-                machine.has_lost_disk or (entry.revision if entry else 0) >= self.newest[0]
-            )
-            promise_count += machine.has_lost_disk or machine.disk.promise >= self.seeded_generation
+            write_count += is_lost or (entry.revision if entry else 0) >= self.newest[0]
+            promise_count += is_lost or machine.disk.promise >= self.seeded_generation
         if write_count < self.majority:
             self.violations.append(f"revision {self.newest[0]} is on {write_count} disks")
         if promise_count < self.majority:
@@ -233,7 +303,7 @@ def run_seed(seed, replica_count, schedule=World.inject_random_faults):
         await world.start()
         await schedule(world)
         violations = world.violations[:3]
-        for machine in world.machines.values():
+        for machine in world.list_machines():
             machine.is_disk_failing = False
         for process in world.processes:
             process.resume()

@@ -6,10 +6,12 @@ README.md has the safety argument.
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Iterator, Mapping
 from typing import TypeVar
 
 from mirabel.coordinator.consensus.acceptor import Acceptor
+from mirabel.coordinator.consensus.incarnations import Incarnation
 from mirabel.coordinator.consensus.interfaces import Environment
 from mirabel.coordinator.consensus.messages import Confirm, Cursor, PeerError, Vote
 from mirabel.coordinator.consensus.state import (
@@ -32,9 +34,8 @@ class ConfirmedStore:
         self._environment = environment
         self._acceptor = acceptor
         self._throttle = VoteThrottle(environment.peer_ids)
-        self._votes: set[asyncio.Task[str | None]] = set()
+        self._votes: set[asyncio.Task[tuple[str, Vote | str]]] = set()
         self._outcomes: dict[str, asyncio.Future[tuple[Position, bool]]] = {}  # by transaction id
-        self.peer_positions: dict[str, Position] = {}  # of each peer's latest vote
         self.has_write_succeeded = False  # for the last write through the present member
 
     async def read_key(self, key: str) -> Entry | None:
@@ -59,9 +60,12 @@ class ConfirmedStore:
     async def export_state(self, peer_id: str) -> tuple[State, Cursor]:
         """Return a state that ends in a new record, and that a majority without `peer_id` has.
 
-        That record follows every one that the peer can have voted for.
+        That record follows every one that the peer can have voted for. That includes another
+        machine with its id, since a majority saves the peer's new incarnation before the record.
         """
         self.has_write_succeeded = False
+        with _convert_errors():
+            await self._confirm_position(self._acceptor.get_state().position, peer_id)
         position, _ = await self._append_transaction({})
         with _convert_errors():
             state = (await self._acceptor.wait_for_position(position)).clone_state()
@@ -113,40 +117,52 @@ class ConfirmedStore:
         self._votes.update(votes)
         for task in votes:
             task.add_done_callback(self._votes.discard)
-        vote_count, errors = 0, []
+        cast_votes, errors = [], []
         for next_vote in asyncio.as_completed(votes):
-            if error := await next_vote:
-                errors.append(error)
-            elif (vote_count := vote_count + 1) >= environment.majority:
+            replica_id, vote = await next_vote
+            if isinstance(vote, str):
+                errors.append(f"{replica_id}: {vote}")
+                continue
+            cast_votes.append((replica_id, vote))
+            # A later vote can show that the disk of an earlier one is superseded.
+            if (
+                sum(itertools.starmap(self._acceptor.is_vote_valid, cast_votes))
+                >= environment.majority
+            ):
                 has_majority.set()
                 return
+        errors += [
+            f"{key}: its disk is superseded"
+            for key, item in cast_votes
+            if not self._acceptor.is_vote_valid(key, item)
+        ]
         raise MetadataUnavailableError(
             f"no majority confirms this replica's data ({'; '.join(sorted(errors))})"
         )
 
     async def _collect_vote(
         self, replica_id: str, position: Position, has_majority: asyncio.Event
-    ) -> str | None:
-        """Return why the replica does not confirm `position`, or `None` if it does."""
-        environment = self._environment
+    ) -> tuple[str, Vote | str]:
+        """Return `replica_id` with its vote, or with why it does not confirm `position`."""
+        environment, acceptor = self._environment, self._acceptor
         timeout_s = VOTE_TIMEOUT_COUNT * environment.timeout_s
         if not await self._throttle.admit_request(replica_id, has_majority):
-            return f"{replica_id}: its vote is not needed"
+            return replica_id, "its vote is not needed"
         try:
             async with asyncio.timeout(timeout_s):
                 if replica_id == environment.own_id:
-                    await self._acceptor.cast_vote(position)
-                    return None
+                    return replica_id, await acceptor.cast_vote(position)
                 with self._throttle.track_request(replica_id):
                     vote = await environment.peers.send_request(
-                        replica_id, Confirm(position), Vote, timeout_s
+                        replica_id, Confirm(position, disks=acceptor.disks), Vote, timeout_s
                     )
-                self.peer_positions[replica_id] = vote.position
+                acceptor.observe_disks(vote.disks)
+                acceptor.observe_vote(replica_id, vote.incarnation or Incarnation(), vote.position)
                 # A member that delivers no more records agrees on every past revision.
                 await self._acceptor.wait_for_position(vote.position)
         except (PeerError, OSError) as error:
-            return f"{replica_id}: {str(error) or 'timed out'}"
-        return None
+            return replica_id, str(error) or "timed out"
+        return replica_id, vote
 
 
 @contextlib.contextmanager

@@ -18,6 +18,7 @@ from mirabel.coordinator.consensus import bootstrap
 from mirabel.coordinator.consensus.copy_file import CopyFile
 from mirabel.coordinator.consensus.etcd_import import EtcdImport
 from mirabel.coordinator.consensus.etcd_log import EtcdLog
+from mirabel.coordinator.consensus.incarnations import DiskMemory
 from mirabel.coordinator.consensus.interfaces import Environment, StoredCopy
 from mirabel.coordinator.consensus.messages import Request
 from mirabel.coordinator.consensus.peers import PeerClient
@@ -57,9 +58,12 @@ class _DirectoryStorage:
             is_old=progress.is_rolled_back,
             may_bootstrap=bootstrap.may_bootstrap(self._config),
             has_history=progress.has_counted or is_damaged or self.importer.has_confirmed(),
+            memory=self._file.memory,
         )
 
-    async def replace_copy(self, promise: Generation, state: State | None) -> None:
+    async def replace_copy(
+        self, promise: Generation, state: State | None, memory: DiskMemory
+    ) -> None:
         """Every process calls this before `append_records`."""
 
         def write_file() -> None:
@@ -67,13 +71,15 @@ class _DirectoryStorage:
                 # Release 0.4.0 would write past the copy, which the next upgrade would then use.
                 raise_directory_format(self._config.data_dir)
             self._progress.revoke_lineage()
+            self._file.memory = memory
             self._file.replace_copy(promise, state)
             self._progress.advance()
 
         await self._run_in_thread(write_file)
 
-    async def append_records(self, records: Sequence[bytes]) -> None:
+    async def append_records(self, records: Sequence[bytes], memory: DiskMemory) -> None:
         def write_file() -> None:
+            self._file.memory = memory
             self._file.append_records(records)
             self._progress.advance()
 
@@ -169,7 +175,7 @@ class EtcdMembership:
         await self._supervisor.is_loaded.wait()
         if self._supervisor.acceptor.is_lost:
             raise web.HTTPConflict(text="the disk was empty or old, and has not caught up yet")
-        self._supervisor.acceptor.is_recovered = True
+        self._supervisor.acceptor.trust_disk()
 
     async def has_data(self) -> bool:
         await self._supervisor.is_loaded.wait()

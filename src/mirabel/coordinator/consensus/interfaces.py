@@ -4,6 +4,7 @@ from collections.abc import AsyncGenerator, Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, TypeVar
 
+from mirabel.coordinator.consensus.incarnations import DiskMemory
 from mirabel.coordinator.consensus.messages import Cluster, Cursor, Reply, Request
 from mirabel.coordinator.consensus.state import Generation, State
 
@@ -17,6 +18,7 @@ class StoredCopy(NamedTuple):
     is_old: bool = False  # by the second record
     may_bootstrap: bool = False
     has_history: bool = False
+    memory: DiskMemory = DiskMemory()
 
 
 class CopyStorage(Protocol):
@@ -24,9 +26,11 @@ class CopyStorage(Protocol):
 
     async def load_copy(self) -> StoredCopy: ...
 
-    async def replace_copy(self, promise: Generation, state: State | None) -> None: ...
+    async def replace_copy(
+        self, promise: Generation, state: State | None, memory: DiskMemory
+    ) -> None: ...
 
-    async def append_records(self, records: Sequence[bytes]) -> None: ...
+    async def append_records(self, records: Sequence[bytes], memory: DiskMemory) -> None: ...
 
     async def mark_incomplete(self) -> None:
         """Record that the whole data directory was empty or old."""

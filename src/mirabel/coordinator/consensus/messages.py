@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from mirabel.coordinator.consensus.incarnations import DiskRecords, Incarnation
 from mirabel.coordinator.consensus.state import Generation, Position, State
 
 
@@ -26,8 +27,10 @@ class Cluster(NamedTuple):
     is_new: bool
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True):
-    pass
+class _Message(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """Release 0.5.0 sends neither `disks` nor any `incarnation`."""
+
+    disks: DiskRecords = {}  # what the sender knows; the recipient first merges it
 
 
 class Poll(_Message, frozen=True):
@@ -46,7 +49,9 @@ class Status(_Message, frozen=True, kw_only=True):
     is_running: bool  # its member runs in the generation of `promise`, or is about to
     is_joining: bool  # it has begun to start a member within its stall timeout
     is_healthy: bool  # its last probe of etcd and of a majority succeeded
-    requester_position: Position | None = None  # the latest that the requester has voted with
+    is_starting: bool = False  # its member of a new seed may still form a quorum
+    next_incarnation: Incarnation | None = None  # a seed must announce it
+    requester_position: Position | None = None  # the requester's latest vote, for release 0.5.0
     successor_address: str | None = None  # of the machine that has replaced the requester
 
 
@@ -58,6 +63,7 @@ class Vote(_Message, frozen=True):
     """The voter has saved every record up to `position`, which includes the requested ones."""
 
     position: Position
+    incarnation: Incarnation | None = None
 
 
 class Prepare(_Message, frozen=True):
@@ -73,6 +79,8 @@ class Promise(_Message, frozen=True):
 class Join(_Message, frozen=True):
     session: str  # the sender's
     peer_url: str
+    incarnation: Incarnation | None = None  # with which the sender will vote
+    is_outdated: bool = False  # the sender's copy is known to be old
 
 
 class Install(_Message, frozen=True):

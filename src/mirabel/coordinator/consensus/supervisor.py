@@ -12,10 +12,11 @@ from collections.abc import Mapping
 
 import msgspec
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.consensus import seeding
 from mirabel.coordinator.consensus.acceptor import Acceptor
 from mirabel.coordinator.consensus.confirmed_store import VOTE_TIMEOUT_COUNT, ConfirmedStore
+from mirabel.coordinator.consensus.incarnations import DiskRecord
 from mirabel.coordinator.consensus.interfaces import Environment, ReplyT
 from mirabel.coordinator.consensus.messages import (
     Cluster,
@@ -31,8 +32,8 @@ from mirabel.coordinator.consensus.messages import (
     Request,
     Status,
 )
-from mirabel.coordinator.consensus.peer_urls import format_peer_url
-from mirabel.coordinator.consensus.state import DamagedLogError, Generation, create_seed
+from mirabel.coordinator.consensus.peer_urls import format_peer_url, parse_replica_id
+from mirabel.coordinator.consensus.state import DamagedLogError, Generation, Position, create_seed
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -70,10 +71,18 @@ class Supervisor:
         self._install_deadline_s = -math.inf  # until then a promise awaits its `Install`
         self._join_deadline_s = -math.inf
         self._catch_up_deadline_s = -math.inf  # until then a new member is not replaced
+        self._seed_member_ids: frozenset[str] = frozenset()  # while that seed is starting
         self._join_lock = asyncio.Lock()
 
     async def run(self) -> None:
-        """Run until cancelled, or raise `ReplacedError`."""
+        """Run until cancelled. Raise `ReplacedError`, or `OperationError` for a restart."""
+        saving = asyncio.create_task(self.acceptor.save_votes_periodically())
+        try:
+            await self._supervise_member()
+        finally:
+            saving.cancel()
+
+    async def _supervise_member(self) -> None:
         delay_s = POLL_DELAY_RANGE_S[0]
         while True:
             try:
@@ -104,11 +113,13 @@ class Supervisor:
             raise PeerError("it is reading its disk")
         if self.acceptor.get_write_age_s() > VOTE_TIMEOUT_COUNT * self._environment.timeout_s:
             raise PeerError("its disk hangs")  # so no reseed waits for it
+        self.acceptor.observe_disks(request.disks)
         match request:
             case Poll():
+                vote = self.acceptor.disks.get(sender_id, DiskRecord()).latest_vote
                 return msgspec.structs.replace(
                     self._get_status(),
-                    requester_position=self.store.peer_positions.get(sender_id),
+                    requester_position=Position(vote.generation, vote.revision, b""),
                     successor_address=self._find_successor(sender_id, request.etcd_address),
                 )
             case Confirm():
@@ -128,6 +139,10 @@ class Supervisor:
     def _stall_timeout_s(self) -> float:
         return self._stall_timeout_count * self._environment.timeout_s
 
+    @property
+    def _is_starting(self) -> bool:
+        return bool(self._seed_member_ids) and _get_time_s() < self._join_deadline_s
+
     def _get_status(self) -> Status:
         acceptor = self.acceptor
         return Status(
@@ -142,10 +157,15 @@ class Supervisor:
             is_running=self._member is not None or _get_time_s() < self._install_deadline_s,
             is_joining=_get_time_s() < self._join_deadline_s,
             is_healthy=self._is_healthy,
+            is_starting=self._is_starting,
+            next_incarnation=acceptor.next_incarnation,
+            disks=acceptor.disks,
         )
 
     async def _probe_member(self) -> bool:
         """Return whether etcd and a majority work. An idle replica writes nothing for this."""
+        if not self.acceptor.is_recovered and self._member is not None:
+            self._stop_member("its peers know of a later disk with this replica's id")
         if (member := self._member) is None:
             return False
         try:
@@ -161,7 +181,7 @@ class Supervisor:
             return False
         if member is not self._member:
             return False
-        self._is_healthy, self._stall = True, None
+        self._is_healthy, self._stall, self._seed_member_ids = True, None, frozenset()
         self._catch_up_deadline_s = -math.inf
         self._stall_timeout_count = STALL_TIMEOUT_COUNT_RANGE[0]
         self._restart_delay_s = RESTART_DELAY_RANGE_S[0]
@@ -174,6 +194,11 @@ class Supervisor:
         statuses = await self._poll_peers()
         if not await self._check_own_disk(statuses) or member is not self._member:
             return
+        if any(
+            statuses[key].promise > self.acceptor.promise
+            for key in self._seed_member_ids & statuses.keys()
+        ):
+            self._seed_member_ids = frozenset()  # a later seed has taken one of its members
         own_status = self._get_status()
         if healthy_ids := [key for key, status in statuses.items() if status.is_healthy]:
             sponsor_id = max(healthy_ids, key=lambda _: environment.create_nonce())
@@ -195,7 +220,8 @@ class Supervisor:
             if may_recover and not own_status.is_running:
                 self._set_waiting_reason("waiting for the other replicas to form a quorum")
             is_promised = _get_time_s() < self._install_deadline_s
-            if not is_promised and self._is_remedy_due("seed", may_recover):
+            has_starting_seed = any(status.is_starting for status in statuses.values())
+            if not is_promised and self._is_remedy_due("seed", may_recover, has_starting_seed):
                 await self._seed_cluster(statuses)
         except seeding.CannotSeedError as error:
             self._stall = None
@@ -204,14 +230,14 @@ class Supervisor:
             if self.acceptor.state is None:
                 await self.acceptor.load_copy()  # a read error may have ended
 
-    def _is_remedy_due(self, remedy: str, may_recover: bool) -> bool:
+    def _is_remedy_due(self, remedy: str, may_recover: bool, must_wait: bool = False) -> bool:
         """With `may_recover`, etcd first gets the stall timeout to recover by itself."""
         now_s = _get_time_s()
         if not may_recover:
-            return now_s >= self._next_attempt_s
+            return not must_wait and now_s >= self._next_attempt_s
         if self._stall is None or self._stall[0] != remedy:
             self._stall = (remedy, now_s)
-        if now_s < self._stall[1] + self._stall_timeout_s:
+        if must_wait or now_s < self._stall[1] + self._stall_timeout_s:
             return False
         self._extend_stall_timeout()
         return True
@@ -250,12 +276,13 @@ class Supervisor:
                     raise ReplacedError(reason)
                 self._set_waiting_reason(reason)
                 return False
-            voted = status.requester_position
-            is_old = voted and state and voted[:2] > state.position[:2]
-            if is_old and not (acceptor.has_installed or acceptor.is_lost):
-                logger.warning("copy_is_old", extra={"voted_revision": voted and voted.revision})
-                acceptor.is_recovered, acceptor.is_lost = False, True
-                await self._environment.storage.mark_incomplete()
+            if not status.disks and (voted := status.requester_position):  # from release 0.5.0
+                acceptor.observe_old_peer(voted)
+        if acceptor.is_replaced:
+            own_id = self._environment.own_id
+            raise OperationError(f"another machine has run as {own_id}, so this one must restart")
+        if acceptor.is_refuted:
+            await self._environment.storage.mark_incomplete()
         return True
 
     async def _join_cluster(self, sponsor_id: str) -> None:
@@ -266,14 +293,17 @@ class Supervisor:
         session = acceptor.session = environment.create_nonce()
         promise, started_s = acceptor.promise, _get_time_s()
         peer_url = format_peer_url(environment.own_id, session[:8], environment.etcd_address)
+        incarnation = acceptor.next_incarnation or acceptor.incarnation
+        request = Join(session, peer_url, incarnation, acceptor.is_lost and bool(acceptor.state))
         try:
             reply = await environment.peers.send_request(
-                sponsor_id, Join(session, peer_url), Install, self._stall_timeout_s
+                sponsor_id, request, Install, self._stall_timeout_s
             )
         except PeerError as error:
             if "no reply within" in str(error):  # the copy may need longer on this link
                 self._extend_stall_timeout()
             raise
+        acceptor.observe_disks(reply.disks)
         if acceptor.promise == promise:
             # etcd sends the new member as much as the copy, and its recent history too.
             catch_up_s = self._stall_timeout_count * (_get_time_s() - started_s)
@@ -287,6 +317,12 @@ class Supervisor:
         is_other_machine = other and other.session != request.session
         if other and is_other_machine and not self._find_successor(sender_id, other.etcd_address):
             raise PeerError(f"{sender_id} already runs at its configured url; stop one of the two")
+        if request.is_outdated and not other:  # it may be a replaced machine
+            raise PeerError(
+                f"{sender_id} has an old disk, and does not answer at its configured url"
+            )
+        if request.incarnation is not None:
+            self.acceptor.observe_disks({sender_id: DiskRecord(request.incarnation)})
         # A new member first contacts every other, and waits 10 s for one that hangs.
         working_ids = {key for key, item in statuses.items() if item.is_healthy or item.is_joining}
         removed_ids = set(self._environment.peer_ids) - working_ids | {sender_id}
@@ -297,14 +333,25 @@ class Supervisor:
             urls = await self._environment.log.add_member(request.peer_url, removed_ids)
             if self.acceptor.promise != state.generation:
                 raise PeerError("it has promised another generation")
-        return Install(request.session, state, cursor, Cluster(state.generation, urls, False))
+        cluster = Cluster(state.generation, urls, False)
+        return Install(request.session, state, cursor, cluster, disks=self.acceptor.disks)
 
     async def _seed_cluster(self, statuses: Mapping[str, Status]) -> None:
         environment = self._environment
         own_id, replica_count = environment.own_id, environment.replica_count
         number = 1 + max(status.promise.number for status in statuses.values())
         generation = Generation(number, environment.create_nonce())
-        requests = {key: Prepare(status.session, generation) for key, status in statuses.items()}
+        self.acceptor.observe_disks(
+            {
+                key: DiskRecord(status.next_incarnation)
+                for key, status in statuses.items()
+                if status.next_incarnation
+            }
+        )
+        requests = {
+            key: Prepare(status.session, generation, disks=self.acceptor.disks)
+            for key, status in statuses.items()
+        }
         # A replica that cannot save its own promise stops no peer.
         promises = {own_id: await self._handle_prepare(requests.pop(own_id))}
         try:
@@ -335,10 +382,15 @@ class Supervisor:
         await asyncio.gather(own_install, self._call_peers(installs, Status, timeout_s))
 
     async def _select_lasting_promises(self, promises: dict[str, Promise]) -> dict[str, Promise]:
-        """Return the promises that were all in force at one time, by asking each replica again."""
-        poll = Poll(self._environment.etcd_address)
-        requests = {key: poll for key in promises if key != self._environment.own_id}
+        """Return the promises that were all in force at one time, by asking each replica again.
+
+        The poll has what every promise knew of the disks, so a refuted one changes its session.
+        """
+        own_id, poll = self._environment.own_id, self._create_poll()
+        requests = {key: poll for key in promises if key != own_id}
         statuses = await self._call_peers(requests, Status, self._stall_timeout_s / 2)
+        if self.acceptor.session != promises[own_id].status.session:
+            raise seeding.MissingReplicasError
         return {
             key: item
             for key, item in promises.items()
@@ -352,6 +404,8 @@ class Supervisor:
             raise PeerError("it has restarted")
         if self._is_healthy:
             raise PeerError("its etcd cluster is healthy")
+        if self._is_starting:
+            raise PeerError("its member of the previous seed is starting")
         acceptor.set_promise(request.generation)
         self._stop_member("seeding a new etcd cluster")
         self._install_deadline_s = _get_time_s() + self._stall_timeout_s
@@ -366,7 +420,8 @@ class Supervisor:
         # This refuses a repeated request, which would discard the records applied since the first.
         session = acceptor.session = self._environment.create_nonce()
         promise = acceptor.promise
-        if acceptor.state is None and message.state.revision and not acceptor.stored.has_history:
+        is_empty = acceptor.state is None and not acceptor.stored.has_history
+        if acceptor.is_refuted or (is_empty and message.state.revision):
             await self._environment.storage.mark_incomplete()
         if (acceptor.session, acceptor.promise) == (session, promise):
             await acceptor.install_state(message.state, message.cursor)
@@ -375,6 +430,8 @@ class Supervisor:
         if self.is_loaded.is_set():
             self._install_deadline_s, self.store.has_write_succeeded = -math.inf, False
             self._join_deadline_s = _get_time_s() + self._stall_timeout_s
+            if message.cluster.is_new:
+                self._seed_member_ids = frozenset(map(parse_replica_id, message.cluster.peer_urls))
             self._set_waiting_reason(JOINING_REASON)
             self._member = asyncio.create_task(self._run_member(message.cluster, message.cursor))
             self._member_tasks.add(self._member)
@@ -405,11 +462,14 @@ class Supervisor:
         if self._member is not None:
             self._member.cancel()
         self._member, self._is_healthy, self._stall = None, False, None
-        self._install_deadline_s = -math.inf
+        self._install_deadline_s, self._seed_member_ids = -math.inf, frozenset()
         self._set_waiting_reason(reason)
 
+    def _create_poll(self) -> Poll:
+        return Poll(self._environment.etcd_address, disks=self.acceptor.disks)
+
     async def _poll_peers(self) -> dict[str, Status]:
-        requests = dict.fromkeys(self._environment.peer_ids, Poll(self._environment.etcd_address))
+        requests = dict.fromkeys(self._environment.peer_ids, self._create_poll())
         self._peer_errors.clear()
         return await self._call_peers(requests, Status, self._environment.timeout_s)
 
@@ -423,6 +483,7 @@ class Supervisor:
                 replies[peer_id] = await self._environment.peers.send_request(
                     peer_id, requests[peer_id], reply_type, timeout_s
                 )
+                self.acceptor.observe_disks(replies[peer_id].disks)
             except PeerError as error:
                 self._peer_errors[peer_id] = str(error)
 
