@@ -84,13 +84,15 @@ def test_rebooted_box_keeps_its_clean_camera_on_the_stable_model():
 
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize(("stable_error", "expected"), [(0.1, {0}), (0.7, {0, 1})])
-def test_camera_that_moved_without_labels_is_tried_when_they_arrive(stable_error, expected, seed):
+def test_camera_with_no_labels_keeps_the_stable_model_until_they_show_a_drift(
+    stable_error, expected, seed
+):
     box = Box(create_offer(1, task_indices=(0, 1)), seed=seed)
     box.cameras = (0, 1)
     box.run(60, [0.1, 0.3])
     error_rates = {0: [0.7, 0.2], 1: [stable_error, 0.3]}
     box.run(60, error_rates, {0: NIGHT, 1: DAY})
-    assert box.selector.task_indices == {0, 1}
+    assert box.selector.task_indices == {0}
     box.tasks = (0, 1)
     box.run(200, error_rates, {0: NIGHT, 1: DAY})
     assert box.selector.task_indices == expected
@@ -336,12 +338,12 @@ def test_a_box_joins_a_variant_of_two_tasks_with_only_its_drifted_camera():
     [
         ((0, 1), [False], {0}),
         ((0, 1), [True] * 4, {0, 1}),
-        ((0, 1), [], {0, 1}),
+        ((0, 1), [], {0}),
         ((ALL_TASKS_CAMERA,), [False], {0, 1}),
     ],
     ids=["clean", "suspected", "unlabelled", "shared"],
 )
-def test_only_a_camera_s_own_labels_keep_it_off_its_variant(cameras, outcomes, expected):
+def test_only_a_camera_s_own_labels_move_it_to_the_variant(cameras, outcomes, expected):
     box = Box(create_offer(1, task_indices=(0, 1)))
     box.cameras = cameras
     box.wait_for_trial([1, 0])

@@ -22,10 +22,11 @@ import numpy as np
 from mirabel.box.cameras import CameraTable
 from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
 from mirabel.box.storage.label_log import LogPosition
-from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.examples import CameraExamples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.learning.training.adaptation import HEAD_BYTES_MAX, AdaptedHeads
+from mirabel.learning.variants.cameras import UNKNOWN_CAMERA
 from mirabel.learning.variants.selection import SWITCH_REASONS
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.meter import IdleAccount
@@ -48,7 +49,7 @@ _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
 _VERSION_FORMAT = struct.Struct("qq16s")  # version, variant and a mask of cameras; two paths follow
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
-_LABEL_FORMAT = struct.Struct("=qq?qb")  # the fields of `Examples` that follow the inputs
+_LABEL_FORMAT = struct.Struct("=qq?qbb")  # the fields of `CameraExamples` that follow the inputs
 _SWAP_FORMAT = struct.Struct("dqq")
 _POSITION_FORMAT = struct.Struct("qq")
 _FLUSH_FORMAT = struct.Struct("dqq")
@@ -120,6 +121,7 @@ class _ExampleRing:
                 ("is_wrong", np.bool),
                 ("versions", np.int64),
                 ("variants", np.int8),
+                ("cameras", np.int8),
             ]
         )
         self._record_bytes = _RECORD_HEADER.size + self._dtype.itemsize
@@ -146,7 +148,7 @@ class _ExampleRing:
         self._write_offset[0] = stop
         return True
 
-    def read_rows(self, bytes_max: int) -> Examples:
+    def read_rows(self, bytes_max: int) -> CameraExamples:
         rows, first = bytearray(), self._read_offset[0]
         row_count_max = max(bytes_max // self._record_bytes, 1)
         stop = min(self._write_offset[0], first + row_count_max * self._record_bytes)
@@ -161,7 +163,7 @@ class _ExampleRing:
             self._memory.madvise(mmap.MADV_REMOVE, part.start, part.stop - part.start)
         self._read_offset[0] = stop
         table = np.frombuffer(rows, self._dtype)
-        return Examples(**{name: table[name].copy() for name in self._dtype.names or ()})
+        return CameraExamples(**{name: table[name].copy() for name in self._dtype.names or ()})
 
     def _split_range(self, start: int, stop: int) -> list[slice]:
         """Return the zero to two parts of the memory that hold offsets `start` to `stop`."""
@@ -350,7 +352,7 @@ class SharedState:
             alarm_task_indices=tuple(np.flatnonzero(self.drift_alarms[tasks]).tolist()),
         )
 
-    def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> Examples:
+    def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> CameraExamples:
         """Remove and return the oldest examples, possibly none. Only one process may call this."""
         return self._examples.read_rows(bytes_max)
 
@@ -427,6 +429,7 @@ class SharedState:
         is_wrong: bool,
         version: int,
         variant: int = 0,
+        camera: int = UNKNOWN_CAMERA,
     ) -> bool:
         """Count a stored label, and queue it for the drift alarms. Return False if that is full.
 
@@ -435,5 +438,5 @@ class SharedState:
         self.labelled[task_index] += 1
         self.wrong[task_index] += int(is_wrong)
         self.live_counters.add_label(version, variant, task_index, is_wrong)
-        fields = _LABEL_FORMAT.pack(task_index, label, is_wrong, version, variant)
+        fields = _LABEL_FORMAT.pack(task_index, label, is_wrong, version, variant, camera)
         return self._examples.append_row(bytes(inputs) + fields)

@@ -216,3 +216,14 @@ def test_other_spellings_of_a_count_and_a_class(tmp_path, task, label, expected)
         server.send_request(encode_inference(create_images(1), id="a"))
         assert post_labels(server, ("a", label)).status == (200 if expected else 400)
         assert server.shared_state.read_examples().labels.tolist() == expected
+
+
+def test_agent_gets_the_camera_of_each_label(tmp_path):
+    with run_server_process(tmp_path) as server:
+        for name in ("front", "rear"):
+            request = encode_inference(create_images(1), id=name, parameters={"camera": name})
+            server.send_request(request)
+        post_labels(server, ("rear", 0), ("front", 0))
+        state = server.shared_state
+        names = map(state.cameras.get_name, state.read_examples().cameras)
+        assert list(names) == ["rear", "front"]

@@ -84,7 +84,15 @@ class AnswerSender:
                     tasks, inputs = layout.task_indices, exchange.inputs
                     answered.append(
                         AnsweredRequest(
-                            token, request_id, is_unique, tasks, inputs, labels, version, variant
+                            token,
+                            request_id,
+                            is_unique,
+                            tasks,
+                            inputs,
+                            labels,
+                            version,
+                            variant,
+                            exchange.camera,
                         )
                     )
             if not exchange.connection.send_reply(exchange, content):

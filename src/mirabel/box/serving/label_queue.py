@@ -27,6 +27,7 @@ from mirabel.box.storage.label_tokens import hash_id
 from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.variants.cameras import UNKNOWN_CAMERA
 
 # By default the log holds this many rows, within these sizes.
 LOG_ROW_COUNT = 8192
@@ -54,6 +55,7 @@ class LabelWrite(msgspec.Struct, gc=False, eq=False):
     token_hash: int = 0
     state: WriteState = "waiting"
     answers: Sequence[int] = ()  # a repeated label's boxes need the sizes of their images
+    camera: int = UNKNOWN_CAMERA
     is_reported: bool = False  # a reply has counted it as accepted
 
     @property

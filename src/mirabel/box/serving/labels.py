@@ -276,6 +276,7 @@ class LabelEndpoint:
                     write.is_wrong[row],
                     write.version,
                     write.variant,
+                    write.camera,
                 )
         if has_stored:
             self._shared_state.set_label_log_end(self._queue.log_end)
@@ -415,6 +416,8 @@ class LabelEndpoint:
         provenance = (source.version, source.variant, token_hash)
         write = LabelWrite(request_id, task_index, inputs, labels, is_wrong, *provenance)
         write.answers = answers
+        if not isinstance(answer, StoredAnswer):
+            write.camera = answer.camera
         if not self._queue.add_write(write):
             return None
         for write_key in _list_write_keys(write):

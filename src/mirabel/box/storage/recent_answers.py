@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from mirabel.learning.model.model import Model
+from mirabel.learning.variants.cameras import UNKNOWN_CAMERA
 
 # Bounds the work of one label. An id with so many answers is ambiguous.
 ANSWER_COUNT_MAX_PER_ID = 256
@@ -37,6 +38,7 @@ class AnsweredRequest(msgspec.Struct, gc=False):
     answers: list[int]  # by task, then by row
     version: int
     variant: int
+    camera: int = UNKNOWN_CAMERA
     labelled_tasks: int = 0  # a bitmask
     answered_at_s: float = 0.0  # set by `RecentAnswers`
 

@@ -23,7 +23,7 @@ from mirabel.harness.simulation.versions import VersionCache
 from mirabel.harness.traffic import LABEL_BATCH_S, NO_LABEL, WINDOW_S, Arrivals
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
-from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.examples import CameraExamples
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.variants.camera_monitor import TICK_FRAME_COUNT_MAX
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, SAMPLE_INTERVAL_S
@@ -38,11 +38,12 @@ class Label(NamedTuple):
     is_wrong: bool
     version: int
     variant: int
+    camera: int
 
 
-def build_examples(labels: list[Label], pool_inputs: Array) -> Examples:
+def build_examples(labels: list[Label], pool_inputs: Array) -> CameraExamples:
     _, rows, *columns = map(np.array, zip(*labels, strict=True))
-    return Examples(pool_inputs[rows], *columns)
+    return CameraExamples(pool_inputs[rows], *columns)
 
 
 class SimulatedServer:
@@ -224,8 +225,8 @@ class SimulatedServer:
             statuses.repeat(answer_counts),
             reply_times_s.repeat(answer_counts),
         )
+        cameras = np.where(routes < model.task_count, routes, ALL_TASKS_CAMERA)
         if self._stable_file:
-            cameras = np.where(routes < model.task_count, routes, ALL_TASKS_CAMERA)
             is_stable = (cameras[:, None] == self._stable_tasks).any(axis=1)
             is_stable &= ~is_mixed.repeat(answer_counts)
             variants[is_stable] = STABLE
@@ -255,6 +256,7 @@ class SimulatedServer:
                 model.find_wrong(answers[labelled], sent_labels, tasks),
                 np.full(len(labelled), version),
                 variants[labelled],
+                cameras[labelled],
             )
             values = zip(*(column.tolist() for column in columns), strict=True)
             self._labels_in_flight += map(Label._make, values)

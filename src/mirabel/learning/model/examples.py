@@ -1,6 +1,7 @@
 """Labelled examples, as a box collects them and as a dataset file holds them."""
 
 from dataclasses import dataclass, fields
+from typing import Self
 
 import numpy as np
 
@@ -22,8 +23,15 @@ class Examples:
     def __len__(self) -> int:
         return len(self.labels)
 
-    def select_rows(self, rows: Array | slice) -> "Examples":
-        return Examples(*(getattr(self, field.name)[rows] for field in fields(self)))
+    def select_rows(self, rows: Array | slice) -> Self:
+        return type(self)(*(getattr(self, field.name)[rows] for field in fields(self)))
+
+
+@dataclass(frozen=True, slots=True)
+class CameraExamples(Examples):
+    """As the agent gets them from the server. The label log does not store the cameras."""
+
+    cameras: Array
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,6 +29,9 @@ class TaskAlarms:
         self.input_tasks = frozenset[int]()  # the selector sets those whose cameras alarm
         # By task. They only estimate the served variant's error rate, while it states none.
         self._variant_estimators = defaultdict[int, ErrorDetector](partial(ErrorDetector, False))
+        # By camera and task, where several cameras ask for the task. Each describes the labels of
+        # the model that answers that camera now.
+        self.camera_detectors: dict[tuple[int, int], ErrorDetector] = {}
         self._labelled_versions: dict[int, int] = {}  # by task: the newest that has had a label
         self._trains_scales = False
         self._command_version = 0  # the highest of any pointer
@@ -47,6 +50,8 @@ class TaskAlarms:
         self._gate_rates = pointer.error_rates or old_rates  # a publish has none at first
         is_replaced = pointer.command_version > self._command_version
         self._command_version = max(self._command_version, pointer.command_version)
+        if is_replaced:
+            self.camera_detectors.clear()
         if variant != self._served.variant:
             self._switch_version = pointer.version
         if pointer.models[variant] != self._served:
@@ -95,6 +100,28 @@ class TaskAlarms:
                 estimator.observe_label(is_wrong, 1, now_s)
             else:
                 detectors[task].observe_label(is_wrong, self._get_accuracy(task), now_s)
+
+    def observe_camera_labels(self, camera: int, examples: Examples, now_s: float) -> None:
+        """`examples` are of `camera`, and its present model has answered them."""
+        examples = examples.select_rows(~_find_repeats(examples))
+        columns = (examples.task_indices, examples.is_wrong, examples.versions, examples.variants)
+        for task, is_wrong, version, variant in np.column_stack(columns).tolist():
+            if version < self._command_version or task >= len(self.detectors):
+                continue
+            rate = self.predict_stable_error([task])
+            if variant != STABLE:
+                rate = max(rate, _get_rate(self._served.error_rates, task, 1))
+            if (camera, task) not in self.camera_detectors:
+                self.camera_detectors[camera, task] = ErrorDetector(True)
+            self.camera_detectors[camera, task].score_label(is_wrong, rate, now_s)
+
+    def forget_cameras(self, cameras: Collection[int]) -> None:
+        for key in [key for key in self.camera_detectors if key[0] in cameras]:
+            del self.camera_detectors[key]
+
+    def expire_scores(self, now_s: float) -> None:
+        for detector in (*self.detectors, *self.camera_detectors.values()):
+            detector.expire_scores(now_s)
 
     def predict_stable_error(self, tasks: Collection[int]) -> float:
         """Return the stable model's mean error on `tasks` of this box, before they drifted."""

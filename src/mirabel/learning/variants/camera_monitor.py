@@ -24,6 +24,7 @@ Fault = Literal["absent", "corrupt", "blank", "frozen"]
 
 FAULT_TIMEOUT_S = 15.0
 TICK_FRAME_COUNT_MAX = 24  # of one camera, which bounds the agent's work
+MIX_SCENE_COUNT = 48  # of `recent_scenes`; a window is too short to measure the shares of a mix
 
 _ABSENT_GAP_COUNT = 6  # a camera that sends rarely is absent after this many of its usual gaps
 _FAILURE_GAP_MAX_S = 4.0  # valid frames for this long end a series of invalid ones
@@ -61,6 +62,8 @@ class CameraMonitor:
         self.name = name
         self.task_mask = 0  # as in `CameraActivity`
         self._statistics: list[Array] = []
+        # The statistics of the last view's scenes and of all later ones, oldest first.
+        self.recent_scenes: list[Array] = []
         self._thumbnails: list[Array] = []
         self._times_s: list[float] = []
         self._new_scene_count, self._mixed_window_count = 0, 0.0
@@ -135,6 +138,7 @@ class CameraMonitor:
                 rows.append(row)
         self._drop_scenes(len(self._times_s) - WINDOW_SCENE_COUNT)
         self._new_scene_count += len(rows)
+        self.recent_scenes = [*self.recent_scenes, *statistics[rows]][-MIX_SCENE_COUNT:]
         self._levels = np.array(measure_levels(frames))
         self._sampled_at_s = self._analysed_at_s = float(times_s[-1])
         previous, self._checksum = self._checksum, zlib.crc32(frames[-1].tobytes())
@@ -172,7 +176,7 @@ class CameraMonitor:
         self._drop_scenes(start)
         if len(self._times_s) < _SCENE_COUNT_MIN or _has_outlier(positions[start:], 2):
             return None
-        thumbnails = np.array(self._thumbnails)
+        thumbnails, self.recent_scenes = np.array(self._thumbnails), self._statistics[:]
         motion = math.sqrt(np.square(thumbnails[1:] - thumbnails[:-1]).mean())
         layout, is_fixed = _describe_layout(thumbnails)
         return View(
@@ -184,13 +188,6 @@ class CameraMonitor:
             layout,
             is_fixed,
         )
-
-    def is_mostly_normal(self, space: SignatureSpace, position: Array) -> bool:
-        """Return whether most scenes are nearer to the gate's frames than to `position`."""
-        if not self._statistics:
-            return False
-        projections = space.locate_statistics(np.array(self._statistics)) @ position
-        return bool(2 * np.median(projections) < position @ position)
 
     def _get_timeout_s(self) -> float:
         return max(FAULT_TIMEOUT_S, _ABSENT_GAP_COUNT * self._gap_s)

@@ -5,6 +5,7 @@ from mirabel.learning.model.spec import TASK_COUNT_MAX
 ALL_TASKS_CAMERA = TASK_COUNT_MAX
 NAMED_CAMERA_COUNT_MAX = 32
 NAMED_CAMERAS = range(ALL_TASKS_CAMERA + 1, ALL_TASKS_CAMERA + 1 + NAMED_CAMERA_COUNT_MAX)
+UNKNOWN_CAMERA = -1  # of a label whose frame was stored on the disk
 CAMERA_NAME_LENGTH_MAX = 64
 SAMPLE_INTERVAL_S = 0.04  # at most one frame of a camera is sampled in this time
 

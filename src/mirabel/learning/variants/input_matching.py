@@ -2,21 +2,30 @@
 
 import math
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
 
 import numpy as np
 
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE, VariantPointer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.variants.camera_monitor import CameraMonitor, View, has_levels
+from mirabel.learning.variants.evidence import (
+    ENERGY_CHANGE_MIN,
+    Camera,
+    Condition,
+    describe_condition,
+    is_condition_present,
+    is_distinct,
+    is_in_range,
+)
+from mirabel.learning.variants.late_labels import find_late_rows
 from mirabel.learning.variants.signatures import (
     DRIFT_DISTANCE,
     REFERENCE_FRAME_COUNT,
     SignatureSpace,
-    compute_radius,
     create_reference,
+    decode_signature,
+    describe_frames,
     is_same_drift,
-    is_separable,
     measure_distance,
     measure_energy_change,
 )
@@ -24,10 +33,6 @@ from mirabel.learning.variants.signatures import (
 # A drift lasts, and a variant that fits is used, down to this fraction of the alarm's distance.
 _HOLDING_FRACTION = 0.7
 _SINGLE_VIEW_FACTOR = 1.1  # below this multiple of it, an alarm needs a second view
-_STAYING_RADIUS_FACTOR = 1.3
-# Beyond its radius, a variant still answers a camera that is this much nearer to it than to normal.
-# If the drift has only deepened gradually, it need only be nearer.
-_NEARER_RATIO_MAX = 0.6
 _HISTORY_VIEW_COUNT_MAX = 2000
 _NORMAL_LABEL_COUNT_MIN = 16
 # A whole model's camera is analysed this often while its levels are steady.
@@ -35,33 +40,6 @@ _QUIET_INTERVAL_S, _SUSPECTED_INTERVAL_S = 600.0, 9.0
 _REFERENCE_TIMEOUT_S = 12.0  # a new box waits this long for the gate's, before any analysis
 # A fixed view that has kept its layout for this long has drifted if its energies double or halve.
 _LAYOUT_CORRELATION_MIN, _BASELINE_AGE_MIN_S = 0.8, 5.0
-_ENERGY_CHANGE_MIN = math.log(2)
-
-
-@dataclass(slots=True)
-class Camera:
-    monitor: CameraMonitor
-    view: View | None = None  # the latest; it outlasts a fault. A normal camera may have none
-    waiting_frames: tuple[Array, Array] | None = None  # the last, with their times, until a space
-    is_parked: bool = False  # its view is fixed, and has neither an alarm nor a variant
-    first_far_view: View | None = None  # of those in a row that were beyond the alarm's distance
-    is_due: bool = False  # for an analysis, however steady it is
-    normal_view: View | None = None  # the last that was too near to normal for any variant
-    was_mixed: bool = False  # until its next view is matched
-    is_drifted: bool = False
-    is_unmatched: bool = False  # it has drifted, and no variant is for that
-    is_confirmed: bool = False  # its inputs clearly are those of its variant
-    onset_s: float = -math.inf  # of its present drift
-    drift_position: Array | None = None  # the latest of that drift, which may deepen gradually
-    matched_onset_s: float = math.nan  # of the last drift that its variant was for
-    history: Array | None = None  # the mean statistics of its normal views
-    history_count: int = 0
-    fixed_share: float = 0.0  # of those views, the share that were fixed
-    baseline: View | None = None  # the first normal one with the present layout, if that is fixed
-    label_count: int = 0  # these two are of the view that it had before any history
-    wrong_count: int = 0
-    # By model: the statistics for which labels chose it. They replace a variant's signature.
-    overrides: dict[int, Array] = field(default_factory=dict)
 
 
 class InputMatcher:
@@ -73,6 +51,7 @@ class InputMatcher:
         # A variant of scales fits one condition. A whole model's follows its drift, by labels.
         self.follows_drifts = True
         self.positions: dict[int, Array] = {}  # of the variants' signatures
+        self._signatures: dict[int, Condition] = {}  # of the same variants
         self._offers: tuple[VariantPointer, ...] = ()
         self._first_scenes: list[Array] = []
 
@@ -95,7 +74,8 @@ class InputMatcher:
     def accept_offers(self, offers: tuple[VariantPointer, ...], kept: Collection[int]) -> None:
         """`kept` has the numbers that still mean the same variant."""
         for camera in self.cameras.values():
-            camera.overrides = {key: item for key, item in camera.overrides.items() if key in kept}
+            for key in camera.label_evidence.keys() - kept:
+                del camera.label_evidence[key]
         if offers != self._offers:
             known_signatures = {item.signature for item in self._offers} | {b""}
             known_positions, self._offers = self.positions, offers
@@ -123,8 +103,10 @@ class InputMatcher:
             if len(self._first_scenes) >= REFERENCE_FRAME_COUNT // 4:
                 self._set_space(create_reference(np.array(self._first_scenes)))
         elif len(scenes):
-            camera.view = view = camera.monitor.compute_view(self.space) or camera.view
-            if camera.monitor.is_mixed:  # only labels can choose its model
+            view = camera.monitor.compute_view(self.space)
+            camera.is_view_outdated = view is None
+            camera.view = view = view or camera.view
+            if camera.monitor.is_mixed:  # it raises no alarm
                 camera.view, camera.was_mixed = None, True
                 camera.is_unmatched = camera.is_confirmed = False
             elif view:
@@ -133,63 +115,47 @@ class InputMatcher:
                     _extend_history(camera, view, self.space)
 
     def match_camera(self, camera: Camera, current: int) -> int:
-        """Return the model for `camera`, which `current` answers now, and update its flags."""
-        if (view := camera.view) is None or (space := self.space) is None:
-            return current
-        if view is camera.normal_view and current == STABLE and not camera.overrides:
+        """Return the model for `camera`, which `current` answers now, and update its flags.
+
+        That is the stable model, unless the camera's labels or its frames favour a variant.
+        """
+        view = None if camera.is_view_outdated else camera.view
+        if view and view is camera.normal_view and current == STABLE and not camera.label_evidence:
             return STABLE
-        was_mixed, camera.was_mixed = camera.was_mixed, False
-        if current != STABLE and was_mixed and _measure_drift(view, view.position) > 1:
-            camera.overrides[current] = view.statistics
-        if current != STABLE and current not in self.positions:
-            camera.overrides.setdefault(current, view.statistics)
-        overrides = {key: space.locate_statistics(item) for key, item in camera.overrides.items()}
-        positions = self.positions | overrides
-        history = 0.0 if camera.history is None else space.locate_statistics(camera.history)
-        drift = min(_measure_drift(view, view.position - normal) for normal in (0.0, history))
-        change = _measure_baseline_change(camera, view)
-        drift = max(drift, change)
-        if STABLE in positions and _is_in_range(view, positions.pop(STABLE)):
-            drift = 0.0
-        if camera.is_parked and not view.is_fixed:  # its scene's distance was no evidence
-            camera.is_drifted, camera.first_far_view = False, None
-        camera.first_far_view = (camera.first_far_view or view) if drift > 1 else None
-        drift_min = _SINGLE_VIEW_FACTOR if camera.first_far_view is view else 1
-        drift_min = _HOLDING_FRACTION if camera.is_drifted else drift_min
-        self._track_drift(camera, view, drift > drift_min)
-        camera.is_due |= 1 < drift <= drift_min
-        is_normal = current == STABLE and drift <= _HOLDING_FRACTION and not camera.overrides
+        if (space := self.space) is None:
+            return next(reversed(camera.label_evidence), STABLE)
+        change = 0.0 if view is None else _measure_baseline_change(camera, view)
+        drift = math.inf if view is None else self._measure_camera(camera, view, space, change)
+        labelled = self._review_label_evidence(camera, space, current)
+        # Each variant that evidence favours, with the position of that evidence.
+        favoured = {
+            key: position
+            for key, position in self.positions.items()
+            if camera.monitor.recent_scenes
+            and (key == current or drift > _HOLDING_FRACTION)
+            and is_distinct(camera, space, position)
+            and is_condition_present(camera, space, self._signatures[key], key != current)
+        } | labelled
+        if STABLE in labelled:
+            match = STABLE
+        elif labelled:
+            match = current if current in labelled else next(reversed(labelled))
+        else:
+            match = self._choose_signature(view, favoured, current)
+        camera.is_confirmed &= match == current != STABLE
+        if view is None:
+            return match
+        is_normal = current == STABLE and drift <= _HOLDING_FRACTION and not camera.label_evidence
         camera.normal_view = view if is_normal else None
-        distances = {key: measure_distance(view.position, item) for key, item in positions.items()}
-        matches = [
-            key
-            for key in positions
-            if drift > _HOLDING_FRACTION
-            and is_same_drift(view.position, positions[key], view.noise)
-        ]
-        shared = {
-            x.variant for x in self._offers if x.contributor_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN
-        }
-        match = min(matches, key=lambda key: (key not in shared, distances[key]), default=STABLE)
-        is_matched, camera.is_confirmed = match != STABLE, False
-        if current != STABLE:
-            position, distance = positions[current], distances[current]
-            ratio = distance / (measure_distance(view.position) or 1e-9)
-            is_near = _is_in_range(view, position)
-            if is_separable(position):
-                is_near &= ratio < 1
-                camera.is_confirmed = is_near and is_separable(position - history)
-            else:
-                is_near |= not camera.is_drifted
-            is_deeper = camera.is_drifted and camera.matched_onset_s == camera.onset_s and ratio < 1
-            if is_deeper and self.follows_drifts and not is_near:
-                camera.overrides[current], is_near, distance = view.statistics, True, 0.0
-            is_kept = (self.follows_drifts and is_deeper) or current in overrides
-            if is_near and (is_kept or not (is_matched and 2 * distances[match] < distance)):
-                match, is_matched = current, True
-                camera.matched_onset_s = camera.onset_s
-            elif not is_matched:
-                match = current if is_deeper or ratio < _NEARER_RATIO_MAX else STABLE
+        # A drift that has deepened keeps its variant, and with scales it also needs a new one.
+        is_matched = match != STABLE and (
+            self.follows_drifts
+            or not is_distinct(camera, space, favoured[match])
+            or is_in_range(view.position, favoured[match], view.noise)
+        )
+        camera.is_confirmed = (
+            is_matched and match == current and is_distinct(camera, space, favoured[match])
+        )
         # One scene may be far from the gate's by its content, as where a bus has parked.
         is_comparable = not view.is_fixed or camera.fixed_share > 0.5 or change > 1
         is_alarming = self.has_gate_reference and view.has_motion
@@ -221,22 +187,110 @@ class InputMatcher:
             camera.history, camera.history_count = view.statistics, 1
 
     def overrule_camera(self, camera: Camera, model: int) -> None:
-        """Record that labels chose `model` for the camera's present inputs."""
-        if camera.view is not None and self.match_camera(camera, model) != model:
-            if model != STABLE:
-                camera.overrides.pop(STABLE, None)
-            camera.overrides[model] = camera.view.statistics
-        elif camera.view is not None and camera.is_unmatched:
-            camera.overrides[model] = camera.view.statistics
-        camera.matched_onset_s = camera.onset_s
+        """Record that labels chose `model` for the camera's present inputs, and no other model."""
+        condition = describe_condition(camera, self.space)
+        camera.label_evidence = {
+            key: item
+            for key, item in camera.label_evidence.items()
+            if key != model and item and not self.is_present(camera, item)
+        }
+        # The stable model is the default, so it needs a record only against a signature or alarm.
+        if model != STABLE or self.match_camera(camera, STABLE) != STABLE or camera.is_unmatched:
+            camera.label_evidence[model] = condition
+
+    def restore_camera(self, camera: Camera, variant: int, has_labels: bool) -> None:
+        """`variant` answered it before a boot. That choice stands where the signature fits.
+
+        With no signature, only labels could show that the drift has ended since.
+        """
+        if variant in self._signatures or has_labels:
+            camera.label_evidence.setdefault(variant, self._signatures.get(variant))
+
+    def is_present(self, camera: Camera, condition: Condition) -> bool:
+        return self.space is None or is_condition_present(camera, self.space, condition)
+
+    def is_plausible(self, camera: Camera, variant: int, is_founder: bool = False) -> bool:
+        """Return False if the signature of `variant` is of other frames than the camera's.
+
+        A founder's variant was trained on its mix, so any share of the signature's drift suffices.
+        """
+        if (signature := self._signatures.get(variant)) is None or self.space is None:
+            return True
+        is_any_share = is_founder and is_distinct(camera, self.space, self.positions[variant])
+        return self.is_present(camera, signature._replace(share=float(not is_any_share)))
+
+    def find_present_rows(self, camera: Camera, frames: Array) -> Array:
+        """Mark the `frames` of `camera` that are not of a drift that it no longer sees."""
+        condition = describe_condition(camera, self.space)
+        if self.space is None or condition is None:
+            return np.ones(len(frames), np.bool)
+        positions = np.nan_to_num(self.space.locate_statistics(describe_frames(frames).statistics))
+        present = [self.space.locate_statistics(condition.statistics)]
+        return ~find_late_rows(positions, present, list(self.positions.values()))
+
+    def has_label_evidence(self, camera: Camera, model: int) -> bool:
+        if model not in camera.label_evidence:
+            return False
+        condition = camera.label_evidence[model]
+        return condition is None or self.is_present(camera, condition)
 
     def is_overruled(self, camera: Camera) -> bool:
         """Return whether its model was chosen against the signatures."""
-        if (view := camera.view) is None or (space := self.space) is None:
-            return False
-        keys = camera.overrides.keys() & {STABLE, *self.positions}
-        overrides = (space.locate_statistics(camera.overrides[key]) for key in keys)
-        return any(_is_in_range(view, position) for position in overrides)
+        return any(
+            self.has_label_evidence(camera, key)
+            and (key == STABLE or not self.is_plausible(camera, key, is_founder=True))
+            for key in camera.label_evidence
+        )
+
+    def _measure_camera(
+        self, camera: Camera, view: View, space: SignatureSpace, change: float
+    ) -> float:
+        """Track the drift of `view`, and return its `_measure_drift`."""
+        camera.was_mixed = False
+        history = 0.0 if camera.history is None else space.locate_statistics(camera.history)
+        drift = min(_measure_drift(view, view.position - normal) for normal in (0.0, history))
+        drift = max(drift, change)
+        harmless = camera.label_evidence.get(STABLE)
+        if harmless and _is_in_range(view, space.locate_statistics(harmless.statistics)):
+            drift = 0.0
+        if camera.is_parked and not view.is_fixed:  # its scene's distance was no evidence
+            camera.is_drifted, camera.first_far_view = False, None
+        camera.first_far_view = (camera.first_far_view or view) if drift > 1 else None
+        drift_min = _SINGLE_VIEW_FACTOR if camera.first_far_view is view else 1
+        drift_min = _HOLDING_FRACTION if camera.is_drifted else drift_min
+        self._track_drift(camera, view, drift > drift_min)
+        camera.is_due |= 1 < drift <= drift_min
+        return drift
+
+    def _review_label_evidence(
+        self, camera: Camera, space: SignatureSpace, current: int
+    ) -> dict[int, Array]:
+        """Return the models that labels chose for the present frames, with those positions."""
+        positions = {}
+        for key, recorded in list(camera.label_evidence.items()):
+            condition = camera.label_evidence[key] = recorded or describe_condition(camera, space)
+            position = space.locate_statistics(condition.statistics if condition else space.mean)
+            is_joining = key not in (current, STABLE)
+            if condition is None or is_condition_present(camera, space, condition, is_joining):
+                positions[key] = position
+            elif condition.share < 1 or not is_distinct(camera, space, position):
+                del camera.label_evidence[key]  # frames cannot show that such a condition returns
+        return positions
+
+    def _choose_signature(self, view: View | None, favoured: dict[int, Array], current: int) -> int:
+        """Prefer `current` unless another is twice as near, and then a public variant."""
+        if not favoured:
+            return STABLE
+        shared = {
+            x.variant for x in self._offers if x.contributor_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN
+        }
+        distances = {
+            key: measure_distance(view.position, position) if view else 0.0
+            for key, position in favoured.items()
+        }
+        match = min(favoured, key=lambda key: (key not in shared, distances[key]))
+        is_kept = current in favoured and distances[current] <= 2 * distances[match]
+        return current if is_kept else match
 
     def _skip_frames(
         self, camera: Camera, times_s: Array, frames: Array, is_suspected: bool
@@ -268,6 +322,7 @@ class InputMatcher:
             self._locate_offers()
             for camera in self.cameras.values():
                 camera.view, camera.drift_position = camera.monitor.compute_view(self.space), None
+                camera.is_view_outdated &= camera.view is None
                 if (waiting := camera.waiting_frames) is not None:
                     self.add_frames(camera, *waiting)
 
@@ -276,6 +331,11 @@ class InputMatcher:
             item.variant: position
             for item in self._offers
             if self.space and (position := self.space.locate_signature(item.signature)) is not None
+        }
+        self._signatures = {
+            item.variant: Condition(decode_signature(item.signature))
+            for item in self._offers
+            if item.variant in self.positions
         }
 
 
@@ -307,7 +367,7 @@ def _measure_baseline_change(camera: Camera, view: View) -> float:
     """As `_measure_drift`, for a fixed view against its earlier self. Content cancels out there."""
     if (old := camera.baseline) is None or view.start_s < old.start_s + _BASELINE_AGE_MIN_S:
         return 0.0
-    return measure_energy_change(view.statistics, old.statistics) / _ENERGY_CHANGE_MIN
+    return measure_energy_change(view.statistics, old.statistics) / ENERGY_CHANGE_MIN
 
 
 def _measure_drift(view: View, offset: Array) -> float:
@@ -316,5 +376,4 @@ def _measure_drift(view: View, offset: Array) -> float:
 
 
 def _is_in_range(view: View, position: Array) -> bool:
-    radius = _STAYING_RADIUS_FACTOR * compute_radius(position, view.noise)
-    return measure_distance(view.position, position) <= radius
+    return is_in_range(view.position, position, view.noise)

@@ -110,6 +110,8 @@ class LateLabels:
         self._reviewed_round = self._reviewed_row_count = 0
         self.drifts: list[LateDrift] = []
         self.current: LateDrift | None = None
+        # The mean statistics of ended drifts whose labels came while the box had one of its own.
+        self.other_conditions: list[Array] = []
         self.switch_count = 0  # of `current`, or the labels' first division into drifts
         self.clear_drifts()
 
@@ -145,6 +147,22 @@ class LateLabels:
             same = (item for item in drifts if _is_same_group(space, item, self.current))
             self._set_drifts(space, drifts, next(same, drifts[0] if drifts else None))
         return is_late
+
+    def add_other_conditions(
+        self, space: SignatureSpace, rows: LabelRows, is_late: Array, known: Sequence[Array]
+    ) -> None:
+        """Record the drifts of `rows` that have none of the positions `known`.
+
+        A `LabelFilter` keeps a frame that is nearest to the present drift, however far that is.
+        """
+        known = [np.zeros(len(space.mean)), *known]
+        known += map(space.locate_statistics, self.other_conditions)
+        positions = locate_rows(space, rows)
+        is_near = np.logical_or.reduce([find_near_rows(positions, item) for item in known])
+        for drift in group_rows(space, _select_rows(rows, is_late | ~is_near)):
+            if drift.find_variant(space, dict(enumerate(known))) == STABLE:
+                self.other_conditions.append(drift.statistics)
+        del self.other_conditions[:-_DRIFT_COUNT_MAX]
 
     def begin_review(self, round_number: int, has_deferred: bool, now_s: float) -> bool:
         """Return whether `finish_review` should get the unused labels that the log has now."""

@@ -1,8 +1,8 @@
 """Which variant a box serves, and for which cameras: inputs choose, and labels check.
 
 The selector has no clock and runs no model. Its caller passes in frames, labels and the results of
-trials, and acts on `requested_variant`, `trial` and `stable_cameras`. Frames are evidence about a
-camera, and labels about a task. README.md lists the rules.
+trials, and acts on `requested_variant`, `trial` and `stable_cameras`. The stable model answers a
+camera unless that camera's own frames or labels favour the variant. README.md lists the rules.
 """
 
 import math
@@ -13,11 +13,12 @@ import numpy as np
 
 from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX, ModelPointer
 from mirabel.learning.model.backbone import Array
-from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.examples import CameraExamples, Examples
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
-from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS
-from mirabel.learning.variants.input_matching import Camera, InputMatcher, select_one_drift
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS, UNKNOWN_CAMERA
+from mirabel.learning.variants.evidence import Camera, describe_condition
+from mirabel.learning.variants.input_matching import InputMatcher, select_one_drift
 from mirabel.learning.variants.late_labels import (
     LabelFilter,
     LabelRows,
@@ -31,6 +32,7 @@ from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SCORE_MAX, 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
 # For a stable model that still errs as in the drift. Hundreds of boxes try it on a young variant.
+# A variant whose signature is of other frames needs as much.
 _REVOKING_Z_SCORE_MIN = 2.6
 # Two consecutive ties move a box. In a longer series of trials than this, two occur by chance.
 _SHORT_SERIES_TRIAL_COUNT = 6
@@ -45,7 +47,10 @@ _INPUT_ALARM_TIMEOUT_S = 600.0
 _FILTERED_CAMERA_COUNT_MAX = 40  # bounds the size of a `TrainingFocus`
 _CORRECT_LABEL_COUNT_MIN, _CORRECT_ERROR_RATE_MAX = 6, 0.2
 _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
-# For each trial of a task that moved with no evidence of its own, or whose inputs give none.
+_BOOT_TIMEOUT_S = (
+    120.0  # a camera whose first request comes later is new, and has no earlier choice
+)
+# For each trial of a task that moved with no labels of its own, or whose inputs give no evidence.
 _TASK_TRIAL_LABEL_COUNT = 16
 # Where labels are that scarce, the stable model is also tried on those so far, from this many on.
 _EARLY_TRIAL_LABEL_COUNT = 4
@@ -88,6 +93,7 @@ class VariantSelector:
         self.task_indices = frozenset[int]()  # the tasks that need that variant
         self.restored_clean_cameras = frozenset[int]()  # that did not need it before this boot
         self.waiting_cameras = frozenset[int]()  # their inputs match a variant that they lack
+        self.drift_label_count = 0  # of all labels so far that were of its own drifts
         self.trial: Trial | None = None  # until `record_trial`
         self._switches: list[Switch] = []
         self._task_count = task_count
@@ -95,7 +101,7 @@ class VariantSelector:
         self._requested: Switch | None = None
         self.inputs = InputMatcher()
         self._cameras = self.inputs.cameras
-        self._clean_cameras = frozenset[int]()  # whose inputs are not those of the served variant
+        self._clean_cameras = frozenset[int]()  # no evidence favours the served variant for these
         self._alarmed_cameras: list[int] = []  # of the one drift that the box is to learn
         self._has_new_input_alarm = False
         self._late = LateLabels()
@@ -103,8 +109,10 @@ class VariantSelector:
         self._late_switch_count = 0
         self._late_variant: int | None = None  # set while the box trains on late labels
         self._onsets_s: dict[int, float] = {}
-        # For each of `task_indices` that has shown no drift: its labels since its last trial.
+        # For each of `task_indices` whose labels have shown no drift: those since its last trial.
         self._assumed_label_counts: dict[int, int] = {}
+        # Those that the variant answered before this boot, until their first review.
+        self._restored_cameras, self._booted_at_s = frozenset[int](), -math.inf
         self._reset_trials(-math.inf)
 
     def _reset_trials(self, now_s: float) -> None:
@@ -115,9 +123,9 @@ class VariantSelector:
         self._tried_tasks: tuple[int, ...] = ()  # whose present alarm has had a trial
         self._tried_at_s, self._untried_label_count = now_s, 0  # of drifted tasks, since then
         self._switched_at_s = now_s
+        self._task_trial: Trial | None = None  # of one assumed task, if running or undecided
         self._early_trial: Trial | None = None  # the last
         self._early_label_count = 0  # its `_untried_label_count`
-        self._task_trial: Trial | None = None  # of one assumed task, if running or undecided
 
     @property
     def requested_variant(self) -> int | None:
@@ -131,7 +139,7 @@ class VariantSelector:
         A route with no frame yet is included, since its first frame may come during an outage.
         """
         routes = {*range(self._task_count)} - self.task_indices
-        if (served := self._models[self.variant]).is_harmless:
+        if (served := self._models[self.variant]).is_harmless and self.task_indices:
             routes &= {*served.task_indices}  # which the gate did not measure
         return () if self.variant == STABLE else tuple(sorted(routes))
 
@@ -148,13 +156,23 @@ class VariantSelector:
         others |= self._clean_cameras  # after a boot, some have sent no frame yet
         others = {key for key in others if key >= ALL_TASKS_CAMERA or key in self.task_indices}
         if not self.task_indices:
-            others.add(ALL_TASKS_CAMERA)
+            others.update((ALL_TASKS_CAMERA, *NAMED_CAMERAS))
         return () if self.variant == STABLE else tuple(sorted(others.union(self.stable_routes)))
 
     @property
     def has_drift(self) -> bool:
         has_alarm = self._has_new_input_alarm or bool(self.alarms.list_labelled_tasks())
         return self.variant != STABLE or self._late_variant is not None or has_alarm
+
+    @property
+    def has_own_drift(self) -> bool:
+        """Unlike `has_drift`, it is False for a box that only trains on late labels."""
+        is_needed = self._requested is not None and bool(self._requested.task_indices)
+        return bool(self.task_indices or self._list_alarmed_tasks() or is_needed)
+
+    def count_variant_peers(self) -> int:
+        """Return how many boxes last trained the variant, if this box's cameras need it."""
+        return self._models[self.variant].contributor_count if self.task_indices else 0
 
     def get_camera_model(self, camera: int) -> int:
         is_clean = self.task_indices.isdisjoint(self._list_camera_tasks(camera))
@@ -196,6 +214,7 @@ class VariantSelector:
         switch, kept = self._requested, pointer.list_kept_variants(self.version)
         is_other_model = variant != self.variant or variant not in kept
         is_booting = self.version == 0
+        labelled = self._list_chosen_cameras() if is_other_model else []
         if self._revoked_variant not in kept or self._revoked_variant == variant != self.variant:
             self._revoked_variant = STABLE
         # A tag for a canary changes the models within a version.
@@ -207,20 +226,21 @@ class VariantSelector:
         self.version, self.variant, self._models = pointer.version, variant, pointer.models
         self._task_count = max(self._task_count, len(pointer.error_rates))
         self.alarms.accept_pointer(pointer, variant, self._task_count)
-        if is_other_model:
-            if switch is None or switch.variant != variant:
-                reason: Reason = "withdrawn" if variant == STABLE else "assigned"
-                onsets_s = [item.onset_s for item in self.alarms.detectors if item.is_alarmed]
-                since_s = math.inf if is_booting else min(onsets_s, default=-math.inf)
-                tasks = self._select_tasks(variant, since_s)
-                if is_booting:
-                    tasks -= self.restored_clean_cameras
-                tasks = tasks or self._list_variant_tasks(variant)
-                is_late = self._late_variant is not None
-                switch = Switch(variant, frozenset() if is_late else tasks, reason)
-            self._apply_switch(switch, switch.task_indices | self.task_indices, now_s)
-            if is_booting:
-                self._clean_cameras |= self.restored_clean_cameras.intersection(NAMED_CAMERAS)
+        if not is_other_model:
+            return
+        clean = self.restored_clean_cameras if is_booting else frozenset()
+        if switch is None or switch.variant != variant:
+            tasks = self._list_variant_tasks(variant)
+            is_late = self._late_variant is not None or tasks | {ALL_TASKS_CAMERA} <= clean
+            tasks = frozenset() if is_late else tasks - clean or tasks
+            switch = Switch(variant, tasks, "withdrawn" if variant == STABLE else "assigned")
+            if tasks:
+                self._accept_untested_variant(variant, labelled, is_founder=True)
+        is_restored = is_booting and bool(switch.task_indices)
+        self._restored_cameras = frozenset(range(NAMED_CAMERAS.stop * is_restored)) - clean
+        self._booted_at_s = now_s
+        self._apply_switch(switch, now_s, is_other_model)
+        self._clean_cameras |= clean
 
     def observe_frames(self, camera: int, times_s: Array, frames: Array) -> None:
         """Open a named camera with `inputs.open_camera` first."""
@@ -242,7 +262,10 @@ class VariantSelector:
         elif space := self.inputs.label_space:
             statistics, tasks = describe_frames(examples.inputs).statistics, examples.task_indices
             labels = LabelRows(statistics, tasks)
-            is_late = self._late.add_labels(space, labels, *self._list_conditions(), now_s)
+            present, known = self._list_conditions()
+            is_late = self._late.add_labels(space, labels, present, known, now_s)
+            if self.has_own_drift and any(x.is_drifted for x in self._cameras.values()):
+                self._late.add_other_conditions(space, labels, is_late, present + known)
             for key in new_cameras if self.version else ():  # no model has an error rate before
                 own = self._list_camera_tasks(key)
                 rows = np.isin(tasks, [*own]) & (examples.variants == STABLE) & ~is_late
@@ -251,16 +274,50 @@ class VariantSelector:
                     outcomes = (statistics[rows], examples.is_wrong[rows])
                     self.inputs.judge_first_view(self._cameras[key], *outcomes, rate)
             examples = examples.select_rows(~is_late)
-        self.alarms.observe_labels(examples, self.task_indices, self.stable_task_indices, now_s)
+        attributed = self._attribute_labels(examples, now_s)
+        self.alarms.observe_labels(attributed, self.task_indices, self.stable_task_indices, now_s)
         drifted = self.task_indices.union(self._list_alarmed_tasks())
-        self._untried_label_count += sum(task in drifted for task in examples.task_indices.tolist())
+        count = sum(task in drifted for task in examples.task_indices.tolist())
+        self._untried_label_count += count
+        self.drift_label_count += count
         for task in self._assumed_label_counts:
             is_counted = (examples.task_indices == task) & (examples.variants == self.variant)
             self._assumed_label_counts[task] += int(is_counted.sum())
 
+    def _attribute_labels(self, examples: Examples, now_s: float) -> Examples:
+        """Score the cameras that share a task. Return the labels that may move a camera."""
+        tasks = {key: self._list_camera_tasks(key) for key in self._cameras}
+        is_shared = sum(map(len, tasks.values())) > len(frozenset[int]().union(*tasks.values()))
+        # Scales fit one condition, so their variant cannot take a camera that sees another.
+        is_exclusive = bool(self.task_indices) and not self.inputs.follows_drifts
+        # Frames may be present for the box, and yet late for the camera that sent them.
+        has_drift = any(x.is_drifted or x.was_mixed for x in self._cameras.values())
+        may_be_late = (has_drift and len(self._cameras) > 1) or self.inputs.label_space is None
+        if not (is_shared or is_exclusive or may_be_late):
+            return examples
+        cameras = np.full(len(examples), UNKNOWN_CAMERA)
+        if isinstance(examples, CameraExamples):
+            cameras[:] = examples.cameras
+        for task in set(examples.task_indices[cameras == UNKNOWN_CAMERA].tolist()):
+            own = self._select_cameras({task}).items()
+            active = [key for key, x in own if x.monitor.find_fault(now_s) != "absent"]
+            if len(active) < 2:
+                rows = (cameras == UNKNOWN_CAMERA) & (examples.task_indices == task)
+                cameras[rows] = active[0] if active else task
+        is_usable = (cameras != UNKNOWN_CAMERA) | (examples.variants != STABLE)
+        for key in self._cameras.keys() & cameras.tolist():
+            model, camera, rows = self.get_camera_model(key), self._cameras[key], cameras == key
+            if model == STABLE and is_exclusive:
+                is_usable[rows] = self.inputs.is_plausible(camera, self.variant)
+            if model == STABLE and may_be_late and examples.is_wrong[rows].any():
+                is_usable[rows] &= self.inputs.find_present_rows(camera, examples.inputs[rows])
+            if is_shared and (rows := rows & is_usable & (examples.variants == model)).any():
+                self.alarms.observe_camera_labels(key, examples.select_rows(rows), now_s)
+        return examples.select_rows(is_usable)
+
     def needs_unused_labels(self, round_number: int, used: UsedLabels, now_s: float) -> bool:
         """Return whether to read the log, and pass the result to `observe_unused_labels`."""
-        is_free = not self._has_own_drift() and self.inputs.label_space is not None
+        is_free = not self.has_own_drift and self.inputs.label_space is not None
         return is_free and self._late.begin_review(round_number, bool(used.exceptions), now_s)
 
     def observe_unused_labels(self, rows: LabelRows, round_number: int, now_s: float) -> None:
@@ -269,11 +326,12 @@ class VariantSelector:
 
     def review_choice(self, now_s: float) -> None:
         """Act on the inputs and the alarms. Call this after new frames or labels, and regularly."""
-        for detector in self.alarms.detectors:
-            detector.expire_scores(now_s)
+        self.alarms.expire_scores(now_s)
         if now_s > self._revoked_at_s + _STABLE_TRIAL_INTERVAL_MAX_S:
             self._revoked_variant = STABLE
+        self._review_camera_labels()
         self._review_inputs(now_s)
+        self._end_outdated_alarms(now_s)
         self._review_late_labels(now_s)
         alarmed = self.alarms.list_labelled_tasks()
         for task in {*alarmed} - self.alarms.input_tasks:
@@ -283,8 +341,10 @@ class VariantSelector:
         # A move without a trial needs a certain alarm, since no trial may follow to undo it.
         certain = {task for task in alarmed if self.alarms.detectors[task].score >= CERTAIN_SCORE}
         if self.variant != STABLE and not certain <= self.task_indices:
+            for camera in self._list_labelled_cameras(certain - self.task_indices):
+                self.inputs.overrule_camera(camera, self.variant)
             self._request_switch(Switch(self.variant, self.task_indices | certain, "labels"), now_s)
-        else:
+        elif self.variant == STABLE or self.task_indices:
             self._plan_trial(bool(certain), now_s)
 
     def record_trial(self, result: TrialResult, now_s: float) -> None:
@@ -305,11 +365,13 @@ class VariantSelector:
             if any(
                 x.z_score >= _EARLY_Z_SCORE_MIN and x.error_rate <= error_rate_max for x in scores
             ):
-                self._request_variant(STABLE, trial, "labels", now_s)
+                self._request_variant(STABLE, trial, now_s)
             return
         if trial == self._task_trial:
             (task,) = trial.task_indices
             if any(score.z_score >= 0 for score in scores):
+                for camera in self._select_cameras({task}).values():
+                    self.inputs.overrule_camera(camera, STABLE)
                 switch = Switch(self.variant, self.task_indices - {task}, "labels")
                 self._request_switch(switch, now_s)
             elif any(score.z_score <= -_Z_SCORE_MIN for score in result.scores):
@@ -325,29 +387,43 @@ class VariantSelector:
         if STABLE in trial.variants and STABLE not in tied:
             self._stable_lost_at_s = now_s
         z_score_min = _JOINING_Z_SCORE_MIN if self.variant == STABLE else _Z_SCORE_MIN
-        if winners := [s for s in scores if s.z_score >= z_score_min or s.variant in equal]:
+        winners = [
+            item
+            for item in scores
+            if item.z_score >= z_score_min or item.variant in equal
+            if item.z_score >= _REVOKING_Z_SCORE_MIN or self._is_plausible(item.variant, trial)
+        ]
+        if winners:
             best = min(winners, key=lambda score: score.error_rate)
             self._series_trial_count = 0
             is_clear_win = best.variant == STABLE and best.z_score >= _Z_SCORE_MIN
             if is_clear_win and self._list_confirmed_cameras():
                 self._revoked_variant, self._revoked_at_s = self.variant, now_s
-            self._request_variant(best.variant, trial, "labels", now_s)
+            self._request_variant(best.variant, trial, now_s)
 
     def _review_inputs(self, now_s: float) -> None:
         """Move each camera to the model that its inputs match. A box serves one variant."""
         is_idle = not (self._alarmed_cameras or self.waiting_cameras or self._has_new_input_alarm)
-        is_normal = all(item.view is item.normal_view for item in self._cameras.values())
+        is_normal = all(
+            item.view is item.normal_view and not item.is_view_outdated
+            for item in self._cameras.values()
+        )
         if is_idle and is_normal and self.variant == STABLE:
             return
+        self._restore_cameras(now_s)
         models = {key: self.get_camera_model(key) for key in self._cameras}
         matches = {
-            key: self.inputs.match_camera(camera, models[key])
-            for key, camera in self._cameras.items()
-            if camera.view is not None
+            key: self.inputs.match_camera(x, models[key]) for key, x in self._cameras.items()
         }
-        if self._requested is None and any(models[key] != item for key, item in matches.items()):
+        users = [key for key, item in matches.items() if item == self.variant != STABLE]
+        if (switch := self._requested) and switch.reason != "inputs" and switch.variant != STABLE:
+            users += [x for x in matches if matches[x] == switch.variant and models[x] != STABLE]
+        # A camera leaves the variant at once, also while the box downloads its next model.
+        self._clean_cameras = self._clean_cameras.union(matches).difference(users)
+        unused_tasks = self._collect_tasks(matches) - self._collect_tasks(users)
+        if self._requested is None and (models != matches or self.task_indices & unused_tasks):
             self._follow_matches(matches, now_s)
-        self._assign_cameras_without_view()
+        self.alarms.forget_cameras([x for x in models if models[x] != self.get_camera_model(x)])
         self.waiting_cameras = frozenset(
             key for key, item in matches.items() if item not in (STABLE, self.get_camera_model(key))
         )
@@ -366,46 +442,65 @@ class VariantSelector:
         self._has_new_input_alarm = now_s < onset_s + _INPUT_ALARM_TIMEOUT_S
 
     def _follow_matches(self, matches: dict[int, int], now_s: float) -> None:
-        users = [key for key, item in matches.items() if item == self.variant != STABLE]
-        confirmed = [
-            key
-            for key in users
-            if self._cameras[key].monitor.find_fault(now_s) is None
-            if self._cameras[key].is_drifted
-            or self._cameras[key].is_confirmed
-            or self._list_camera_tasks(key).isdisjoint(self._assumed_label_counts)
-            or self.get_camera_model(key) == STABLE
-        ]
-        mixed = (key for key, camera in self._cameras.items() if camera.monitor.is_mixed)
-        confirmed += [key for key in mixed if self.get_camera_model(key) != STABLE]
+        is_needed = any(
+            item == self.variant != STABLE and self._cameras[key].monitor.find_fault(now_s) is None
+            for key, item in matches.items()
+        )
         others = [item for item in matches.values() if item not in (STABLE, self.variant)]
-        variant = self.variant if confirmed else next(iter(others), STABLE)
-        cameras = [key for key, item in matches.items() if item == variant != STABLE]
-        tasks = self._collect_tasks(cameras)
+        variant = self.variant if is_needed else next(iter(others), STABLE)
+        tasks = self._collect_tasks(key for key, x in matches.items() if x == variant != STABLE)
         if variant == self.variant:
-            self._clean_cameras = self._clean_cameras.union(matches).difference(cameras)
             tasks |= self.task_indices - self._collect_tasks(matches)
         if (variant, tasks) != (self.variant, self.task_indices):
             self._request_switch(Switch(variant, tasks, "inputs"), now_s)
 
-    def _assign_cameras_without_view(self) -> None:
-        """A mixed or new camera follows another camera's drift only if most of its scenes do.
-
-        A whole model's variant hardly harms normal frames, so only scales need this.
-        """
-        space, position = self.inputs.space, self.inputs.positions.get(self.variant)
-        if space is None or position is None or self.inputs.follows_drifts:
+    def _restore_cameras(self, now_s: float) -> None:
+        if not self._restored_cameras:
             return
-        if self._list_confirmed_cameras():
-            monitors = {key: x.monitor for key, x in self._cameras.items() if x.view is None}
-            clean = {key for key, x in monitors.items() if x.is_mostly_normal(space, position)}
-            self._clean_cameras = self._clean_cameras.difference(monitors).union(clean)
+        for key in self._restored_cameras.intersection(self._select_cameras(self.task_indices)):
+            tasks = self._list_camera_tasks(key)
+            has_labels = any(self.alarms.detectors[x].labelled_at_s > -math.inf for x in tasks)
+            self.inputs.restore_camera(self._cameras[key], self.variant, has_labels)
+        is_expired = now_s > self._booted_at_s + _BOOT_TIMEOUT_S
+        self._restored_cameras -= self._restored_cameras if is_expired else self._cameras.keys()
+
+    def _review_camera_labels(self) -> None:
+        """Among the cameras of a drifted task, a certain alarm moves only the one that has it."""
+        for (key, task), detector in list(self.alarms.camera_detectors.items()):
+            if detector.score < CERTAIN_SCORE or task not in self.task_indices:
+                continue
+            camera, own = self._cameras[key], self._select_cameras({task})
+            users = {x for x in own if self.get_camera_model(x) != STABLE}
+            if key not in users and self.inputs.is_plausible(camera, self.variant):
+                self.inputs.overrule_camera(camera, self.variant)
+            elif key in users and len(users) > 1 and not camera.is_confirmed:
+                self.inputs.overrule_camera(camera, STABLE)
+
+    def _end_outdated_alarms(self, now_s: float) -> None:
+        """An alarm by labels is evidence only about frames like those that raised it."""
+        tasks = [x for x in self.alarms.list_labelled_tasks() if x not in self.task_indices]
+        alarmed = {id(camera) for camera in self._list_labelled_cameras(tasks)}
+        for key, camera in self._cameras.items():
+            if id(camera) not in alarmed:
+                camera.alarm_condition = None
+            elif camera.alarm_condition is None:
+                if camera.was_mixed or not camera.is_view_outdated:
+                    camera.alarm_condition = describe_condition(camera, self.inputs.space)
+            elif not self.inputs.is_present(camera, camera.alarm_condition):
+                camera.alarm_condition = None
+                self.alarms.forget_cameras([key])
+                for task in self._list_camera_tasks(key).intersection(tasks):
+                    self.alarms.detectors[task].reset_scores()
+                    if task not in self.alarms.input_tasks:
+                        self._onsets_s[task] = now_s
 
     def _review_late_labels(self, now_s: float) -> None:
         """A box with no drift of its own trains the model that its late labels are for."""
         late, space = self._late, self.inputs.space
-        if self._has_own_drift():
+        if self.has_own_drift:
             late.clear_drifts()
+        else:
+            late.other_conditions.clear()
         self._late_variant = None
         if late.current is not None and space is not None:
             self._late_variant = late.find_variant(space, self.inputs.positions)
@@ -417,10 +512,6 @@ class VariantSelector:
         if self._requested is None and not self.task_indices and variant != self.variant:
             self._request_switch(Switch(variant, frozenset(), "late_labels"), now_s)
 
-    def _has_own_drift(self) -> bool:
-        is_needed = self._requested is not None and bool(self._requested.task_indices)
-        return bool(self.task_indices or self._list_alarmed_tasks() or is_needed)
-
     def _list_conditions(self) -> tuple[list[Array], list[Array]]:
         """Return the positions of the cameras, and those of the variants."""
         present = [item.view.position for item in self._cameras.values() if item.view]
@@ -428,7 +519,7 @@ class VariantSelector:
 
     def _list_earlier_variants(self) -> tuple[int, ...]:
         """A new drift takes no earlier label, which would slow its recovery."""
-        if self._has_own_drift():
+        if self.has_own_drift:
             return () if self._list_alarmed_tasks() or self.variant == STABLE else (self.variant,)
         if self.inputs.label_space is not None and not self._late.is_reviewed:
             return ()
@@ -459,7 +550,7 @@ class VariantSelector:
         if tasks != self._tried_tasks:
             self._tried_tasks, self.trial, is_due = tasks, None, bool(tasks)
         if self.trial and is_stable and is_certain and now_s >= self._tried_at_s + _TRIAL_TIMEOUT_S:
-            self._request_variant(self.trial.variants[0], self.trial, "untested", now_s)
+            self._request_untested_variant(self.trial, now_s)
         if not is_due:
             if self.trial is None and not tasks:
                 self._plan_task_trial(now_s)
@@ -491,76 +582,104 @@ class VariantSelector:
         self.trial = Trial(self.version, (STABLE,), (task,), self._switched_at_s, now_s)
         self._task_trial = self.trial
 
-    def _request_variant(self, variant: int, trial: Trial, reason: Reason, now_s: float) -> None:
-        tasks = self._select_tasks(variant, trial.since_s)
-        self._request_switch(Switch(variant, tasks, reason), now_s)
+    def _request_variant(self, variant: int, trial: Trial, now_s: float) -> None:
+        """`variant` has won `trial`."""
+        if variant == STABLE:
+            cameras = list(self._select_cameras(self.task_indices).values())
+        else:
+            detectors = self.alarms.detectors
+            tasks = [x for x in trial.task_indices if detectors[x].labelled_at_s >= trial.since_s]
+            cameras = self._list_labelled_cameras(tasks)
+            # A trial does not tell apart the cameras of its rows, but a signature may.
+            cameras = [x for x in cameras if self.inputs.is_plausible(x, variant)] or cameras
+            self._accept_untested_variant(variant)
+        for camera in cameras:
+            self.inputs.overrule_camera(camera, variant)
+        self._request_switch(Switch(variant, self._list_variant_tasks(variant), "labels"), now_s)
 
-    def _select_tasks(self, variant: int, since_s: float) -> frozenset[int]:
-        """Return the variant's tasks, except a camera whose labels `since_s` show no drift."""
-        detectors, single_tasks = self.alarms.detectors, self._list_single_tasks()
-        return frozenset(
-            task
-            for task in self._list_variant_tasks(variant)
-            if task in self.task_indices
-            or task in self.alarms.input_tasks
-            or task not in single_tasks
-            or detectors[task].labelled_at_s < since_s
-            or detectors[task].score >= SUSPECTED_SCORE
-        )
+    def _request_untested_variant(self, trial: Trial, now_s: float) -> None:
+        if variant := next((x for x in trial.variants if self._is_plausible(x, trial)), None):
+            self._accept_untested_variant(variant)
+            switch = Switch(variant, self._list_variant_tasks(variant), "untested")
+            self._request_switch(switch, now_s)
+
+    def _is_plausible(self, variant: int, trial: Trial) -> bool:
+        cameras = self._list_labelled_cameras(trial.task_indices)
+        return not cameras or any(self.inputs.is_plausible(x, variant) for x in cameras)
+
+    def _accept_untested_variant(
+        self, variant: int, cameras: Iterable[Camera] = (), is_founder: bool = False
+    ) -> None:
+        """Give it `cameras` and those whose labels show a drift, unless its signature differs."""
+        detectors, tasks = self.alarms.detectors, self._list_variant_tasks(variant)
+        suspected = [task for task in tasks if detectors[task].score >= SUSPECTED_SCORE]
+        for camera in (*cameras, *self._list_labelled_cameras(suspected)):
+            if self.inputs.is_plausible(camera, variant, is_founder):
+                self.inputs.overrule_camera(camera, variant)
+
+    def _list_chosen_cameras(self) -> list[Camera]:
+        """Return the cameras for whose present frames labels chose the served variant."""
+        users = (x for key, x in self._cameras.items() if self.get_camera_model(key) != STABLE)
+        return [camera for camera in users if self.inputs.has_label_evidence(camera, self.variant)]
+
+    def _list_labelled_cameras(self, tasks: Iterable[int]) -> list[Camera]:
+        """Return the cameras that the alarms and trials of `tasks` are about."""
+        keys = set[int]()
+        for task in tasks:
+            own, detectors = self._select_cameras({task}), self.alarms.camera_detectors
+            scores = {key: detectors[key, task].score for key in own if (key, task) in detectors}
+            if len(own) == 1:
+                keys.update(own)
+            elif task in self.task_indices:
+                keys.update(key for key in scores if self.get_camera_model(key) != STABLE)
+            elif score_min := min(max(scores.values(), default=0), ALARM_SCORE):
+                keys.update(key for key, score in scores.items() if score >= score_min)
+        return [self._cameras[key] for key in sorted(keys)]
 
     def _request_switch(self, switch: Switch, now_s: float) -> None:
         self._requested, self.trial = switch, None
         if switch.variant == self.variant:
-            self._apply_switch(switch, switch.task_indices ^ self.task_indices, now_s)
+            self._apply_switch(switch, now_s)
 
-    def _apply_switch(self, switch: Switch, moved_tasks: Collection[int], now_s: float) -> None:
-        added = set() if switch.reason == "inputs" else switch.task_indices - self.task_indices
-        assumed = {task for task in added if self.alarms.detectors[task].score < SUSPECTED_SCORE}
-        assumed |= self._assumed_label_counts.keys() & switch.task_indices
-        self._assumed_label_counts = dict.fromkeys(sorted(assumed), 0)
-        detectors = self.alarms.detectors
-        labelled = {task for task, item in enumerate(detectors) if item.score >= SUSPECTED_SCORE}
-        labelled |= self.task_indices & {*moved_tasks}
+    def _apply_switch(self, switch: Switch, now_s: float, is_other_model: bool = False) -> None:
+        old_tasks, detectors = self.task_indices, self.alarms.detectors
+        models = {key: self.get_camera_model(key) for key in self._cameras}
         self.task_indices, self._requested, self.trial = switch.task_indices, None, None
-        self._assign_cameras(switch, labelled & {*moved_tasks})
-        for task in moved_tasks:
-            if switch.reason == "inputs" or task not in switch.task_indices:
-                cameras = self._select_cameras({task} & switch.task_indices).values()
+        self._restore_cameras(now_s)
+        self._assign_cameras()
+        for task in switch.task_indices - self.task_indices:
+            detectors[task].reset_scores()
+        tasks = self.task_indices
+        added = frozenset() if switch.reason == "inputs" else tasks - old_tasks
+        assumed = {task for task in added if detectors[task].score < SUSPECTED_SCORE}
+        assumed |= self._assumed_label_counts.keys() & tasks
+        self._assumed_label_counts = dict.fromkeys(sorted(assumed), 0)
+        for task in tasks | old_tasks if is_other_model else tasks ^ old_tasks:
+            if switch.reason == "inputs" or task not in tasks:
+                cameras = self._select_cameras({task} & tasks).values()
                 onsets_s = (camera.onset_s for camera in cameras if camera.is_drifted)
                 self._onsets_s[task] = max(onsets_s, default=now_s)
             # On a variant that was not trained for the task, its alarm stands, and founds another.
-            if task not in switch.task_indices or task in self._models[self.variant].task_indices:
-                self.alarms.detectors[task].reset_scores()
+            if task not in tasks or task in self._models[self.variant].task_indices:
+                detectors[task].reset_scores()
+        moved = [x for x in models if is_other_model or models[x] != self.get_camera_model(x)]
+        self.alarms.forget_cameras(moved)
         self._reset_trials(now_s)
         if switch.reason in ("inputs", "assigned"):  # no label has compared the two models yet
             self._stable_lost_at_s = -math.inf
-        self._switches.append(switch)
+        self._switches.append(switch._replace(task_indices=tasks))
 
-    def _assign_cameras(self, switch: Switch, labelled_tasks: Collection[int]) -> None:
-        """Labels overrule the inputs of a task, unless one of its cameras explains them."""
-        inputs, cameras = self.inputs, self._select_cameras(switch.task_indices)
-        clean = {
-            key
-            for key, x in cameras.items()
-            if inputs.match_camera(x, switch.variant) != switch.variant
+    def _assign_cameras(self) -> None:
+        """Keep the tasks that have a camera with evidence for the variant, or no camera yet."""
+        cameras, variant = self._select_cameras(self.task_indices), self.variant
+        users = {
+            key for key, x in cameras.items() if self.inputs.match_camera(x, variant) == variant
         }
-        for task in labelled_tasks if switch.reason in ("labels", "untested", "assigned") else ():
-            own = self._select_cameras({task})
-            if switch.reason == "assigned":  # a round has passed, in which the drift may have ended
-                own = {key: camera for key, camera in own.items() if camera.is_drifted}
-            if task not in switch.task_indices:
-                for key in own.keys() - cameras.keys() if switch.reason == "labels" else ():
-                    inputs.overrule_camera(own[key], STABLE)
-                continue
-            for key in own.keys() if own.keys() <= clean else own.keys() - clean:
-                inputs.overrule_camera(own[key], switch.variant)
-                clean.discard(key)
-        # A task whose only cameras are clean leaves the variant at the next review.
-        kept_tasks = self._collect_tasks(cameras.keys() - clean)
-        self._clean_cameras = frozenset(
-            x for x in clean if self._list_camera_tasks(x) <= kept_tasks
-        )
-        if switch.variant != STABLE:
+        self._clean_cameras = frozenset(cameras.keys() - users)
+        unused_tasks = self._collect_tasks(cameras) - self._collect_tasks(users)
+        # If none is left, the next review chooses another model.
+        self.task_indices = self.task_indices - unused_tasks or self.task_indices
+        if variant != STABLE:
             self._alarmed_cameras, self.alarms.input_tasks = [], frozenset()
 
     def _list_other_variants(self, tasks: Collection[int], above_count: int = -1) -> list[int]:
@@ -618,6 +737,7 @@ class VariantSelector:
             if drift is late:
                 indices_by_task = [(0, len(positions))] * self._task_count
             positions.append(space.locate_statistics(drift.statistics))
+        positions += map(space.locate_statistics, self._late.other_conditions)
         functions = tuple(encode_distance_function(space, position) for position in positions)
         return LabelFilter(functions, tuple(indices_by_task))
 

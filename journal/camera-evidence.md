@@ -1,0 +1,28 @@
+# A variant needs evidence to answer a camera
+
+## The problem
+
+Six wrong answers had one cause: a variant kept a camera until something proved it wrong, and a bus with no labels never does. Each had
+its own override: for a mix, for the view after a mix, for a signature that looks normal, for a drift that is merely nearer, and for an assignment.
+
+## The decision
+
+The stable model is the default. One function, `is_condition_present`, says whether a camera's frames show a condition. A condition is a variant's
+signature, or the frames for which that camera's labels chose a model. The five overrides are gone.
+
+| Option | Result |
+| --- | --- |
+| A mix follows most of its scenes | Rejected on paper. A night's variant lost up to 69 points by day and gained about 40 at night, so it breaks even near two thirds |
+| Keep the labels' evidence for a mix, so that it can return | A later, unlabelled mix with another share took the variant, and lost 23 points in a random sequence. It is now deleted when it ends |
+| Any share of a signature's drift makes a variant plausible | A camera under lamps followed its neighbour's night with no trial. Only a founder may do that now |
+| One standard error wins a trial, whatever the signature | A tilt's variant won on fog by chance. Against its signature a variant now needs 2.6 |
+| Compare energies for every signature, so that wide gate data hides less | Not built. The close would still call the two drifts one and reject the box's updates, so that box could never get a variant |
+| Delete the trials of single tasks | They are the only way in which labels end one task's choice after a reboot, so they stay |
+
+## Random sequences
+
+`test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model` drives two cameras through ten conditions, reboots, gate data and late labels. It found the
+second to fourth rows above, and a crash of the agent: a box that trained on late labels could plan a trial of no task.
+
+It runs 12 seeds. Of 120 seeds, with 960 phases of 40 s, three phases still lost 2.5 to 5.4 points. In each, both cameras had labels, one was tilted and the other saw
+another drift. A trial mixes the rows of both, so it can give the second camera the wrong variant until its own labels take it back.

@@ -1,0 +1,181 @@
+"""A variant answers a camera only while that camera's frames or labels favour it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.cameras import UNKNOWN_CAMERA
+from tests.support.conditions import (
+    DAY_REFERENCE,
+    FRONT,
+    GLARE_VARIANT,
+    LIGHTINGS,
+    MIXED_REFERENCE,
+    MIXES,
+    NIGHT_VARIANT,
+    OFFERS,
+    REAR,
+    TICK_S,
+    TILT_VARIANT,
+    Bus,
+    create_offer,
+    draw_frames,
+)
+
+SETTLING_TICK_COUNT = round(10 / TICK_S)
+
+
+def create_night_bus(rear="night", labelled=(), **options):
+    bus = Bus(**options)
+    bus.run(10, "day")
+    bus.run(10, "night", rear, labelled)
+    assert bus.get_models()[0] == NIGHT_VARIANT
+    return bus
+
+
+def create_tilted_bus(rear="day", labelled=(FRONT,), **options):
+    bus = Bus(**options)
+    bus.run(10, "day", labelled=labelled)
+    bus.run(30, "tilt", rear, labelled)
+    return bus
+
+
+@pytest.mark.parametrize("trains_scales", [False, True])
+@pytest.mark.parametrize("conditions", ["shadows", "lamps", "fog", "lamps haze", "lamps fog"])
+def test_night_variant_ends_with_the_night(conditions, trains_scales):
+    bus = create_night_bus(trains_scales=trains_scales)
+    for condition in conditions.split():
+        bus.run(10, condition)
+    assert bus.get_models() == (0, 0)
+    assert not bus.run(30, condition).any()
+
+
+def test_night_variant_stays_under_a_few_lamps():
+    assert (create_night_bus().run(60, "few_lamps").mean(axis=0) < -0.35).all()
+
+
+@pytest.mark.parametrize("has_reboot", [False, True])
+@pytest.mark.parametrize("has_labels", [False, True])
+def test_gate_data_with_night_frames_does_not_keep_the_night_variant_by_day(has_labels, has_reboot):
+    bus = create_night_bus()
+    bus.start_version(input_reference=MIXED_REFERENCE)
+    bus.run(20, "night", labelled=(FRONT,) * has_labels)
+    assert not has_labels or bus.get_models()[0] == NIGHT_VARIANT
+    if has_reboot:
+        bus.reboot()
+    bus.run(5, "day")
+    assert bus.get_models() == (0, 0)
+
+
+@pytest.mark.parametrize("labelled", [(FRONT,), (FRONT, REAR)])
+def test_drift_that_only_labels_show_moves_only_its_camera(labelled):
+    bus = create_tilted_bus(labelled=labelled)
+    assert bus.get_models() == (TILT_VARIANT, 0)
+    bus.reboot()
+    for condition in ("tilt", "shadows"):
+        bus.run(20, condition, "day")
+        assert bus.get_models()[1] == 0
+        assert condition != "tilt" or bus.get_models()[0] == TILT_VARIANT
+
+
+def test_founder_moves_only_the_camera_whose_labels_alarmed():
+    bus = create_tilted_bus(offers=())
+    bus.start_version(TILT_VARIANT, variants=OFFERS)
+    assert bus.get_models() == (TILT_VARIANT, 0)
+
+
+def test_second_camera_joins_and_leaves_by_its_own_labels():
+    bus = create_tilted_bus()
+    for rear, expected in (("tilt", TILT_VARIANT), ("day", 0)):
+        bus.run(60, "tilt", rear, (FRONT, REAR))
+        assert bus.get_models() == (TILT_VARIANT, expected)
+
+
+def test_labels_with_no_camera_move_none_of_two():
+    bus = Bus()
+    for _ in range(8):
+        bus.run(TICK_S, "tilt", "day")
+        bus.post_labels(UNKNOWN_CAMERA, *draw_frames(bus.generator, "tilt", 10))
+    assert (bus.get_models(), bus.selector.has_drift) == ((0, 0), False)
+
+
+def test_alarm_by_labels_ends_with_the_frames_that_raised_it():
+    bus = Bus(offers=())
+    bus.run(20, "night", labelled=(FRONT,))
+    assert bus.selector.alarms.list_labelled_tasks() == (0,)
+    bus.run(5, "day")
+    assert not bus.selector.get_focus().is_alarmed
+
+
+def test_box_with_no_compute_takes_no_untested_variant_of_other_frames():
+    bus = Bus(offers=OFFERS[:2])
+    bus.has_compute = False
+    assert not bus.run(30, "tilt", labelled=(FRONT,)).any()
+
+
+def test_camera_leaves_its_variant_while_the_next_one_cannot_be_downloaded():
+    bus = create_night_bus(rear="day")
+    bus.has_coverage = False
+    bus.run(5, "glare", "day")
+    assert (bus.selector.requested_variant, bus.get_models()) == (GLARE_VARIANT, (0, 0))
+
+
+@pytest.mark.parametrize("labelled", [(), (FRONT, REAR)])
+def test_assignment_to_the_variant_of_another_drift_moves_no_camera(labelled):
+    bus = create_night_bus(labelled=labelled, offers=OFFERS[:1])
+    bus.start_version(2, variants=(OFFERS[0], replace(create_offer(2, "fog"), created_version=6)))
+    assert bus.get_models() == (0, 0)
+    bus.run(TICK_S, "night")
+    assert bus.get_models() == (NIGHT_VARIANT,) * 2
+
+
+def test_reboot_during_training_on_late_labels_moves_no_camera():
+    bus = Bus()
+    bus.run(10, "day")
+    bus.post_labels(FRONT, *draw_frames(bus.generator, "night", 40))
+    bus.run(TICK_S, "day")
+    assert (bus.selector.variant, bus.get_models()) == (NIGHT_VARIANT, (0, 0))
+    bus.reboot()
+    assert (bus.selector.task_indices, bus.get_models()) == (set(), (0, 0))
+
+
+@pytest.mark.parametrize("label_count", [1, 100])
+def test_late_labels_of_an_unknown_drift_stay_out_of_the_present_drift_s_variant(label_count):
+    bus = create_night_bus(labelled=(FRONT,))
+    frames, indices = draw_frames(bus.generator, "fog", label_count)
+    bus.post_labels(FRONT, frames, indices)
+    bus.run(10, "night", labelled=(FRONT,))
+    frames = np.concatenate([frames, draw_frames(bus.generator, "night", 100)[0]])
+    examples = Examples(frames, *[np.zeros(len(frames), np.int64)] * 5)
+    is_selected = bus.selector.get_focus().label_filter.select_rows(examples)
+    assert is_selected.tolist() == [False] * label_count + [True] * 100
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(seed):
+    """Only labels show the end of a tilt, so a tilted camera has them for the next phase too."""
+    bus, generator = Bus(seed, trains_scales=seed % 2 == 0), np.random.default_rng([seed, 1])
+    bus.run(10, "day")
+    conditions = ["day", "day"]
+    for _ in range(8):
+        event = generator.choice(["none", "reboot", "gate_data", "late_labels", "labels"])
+        if event == "reboot":
+            bus.reboot()
+        elif event == "gate_data":
+            bus.start_version(
+                input_reference=(DAY_REFERENCE, MIXED_REFERENCE)[generator.integers(2)]
+            )
+        elif event == "late_labels":
+            late = draw_frames(generator, generator.choice(["night", "glare", "fog"]), 40)
+            bus.post_labels(FRONT, *late)
+        # tests/known_issues/test_selection.py shows what gate data with night frames hides.
+        hidden = ("fog", "haze") if bus.pointer.input_reference == MIXED_REFERENCE else ()
+        names = [name for name in (*LIGHTINGS, *MIXES) if name not in hidden]
+        previous, conditions = conditions, generator.choice(names, 2).tolist()
+        has_tilt = "tilt" in previous + conditions
+        labelled = (FRONT, REAR) if has_tilt else (FRONT,) * (event == "labels")
+        if "tilt" in previous:
+            bus.run(60, *conditions, labelled)
+        losses = bus.run(40, *conditions, labelled)[SETTLING_TICK_COUNT:].mean(axis=0)
+        assert (losses <= 0.005).all(), (previous, conditions, event, losses)
