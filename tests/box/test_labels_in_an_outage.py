@@ -2,7 +2,8 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.box.config import DeviceSettings
-from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.label_segments import unpack_position
 from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.exchange.updates import inspect_update
 from tests.box import test_box_processes
@@ -39,6 +40,5 @@ async def test_labels_before_the_first_directive_count_after_a_second_restart(bo
     assert record.example_counts == (40, 0, 0)
     # The next boot must not count them again.
     outbox, reader = Outbox(box.config.data_dir), LabelLogReader(box.config.data_dir)
-    outbox.read_upload()
-    labels = outbox.load_label_range(LOG_POSITION_MAX)
-    assert sum(len(item.examples) for item in reader.read_records(labels.end)) == 40
+    end = unpack_position(outbox.load_update()[2].next_used.position)
+    assert sum(len(item.examples) for item in reader.read_records(end)) == 40

@@ -4,8 +4,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord, LogPosition, pack_position
-from mirabel.box.storage.outbox import LabelRange, Outbox
+from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_segments import pack_position
+from mirabel.box.storage.outbox import LabelOutcomes, Outbox
 from mirabel.common.files import compute_digest
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
@@ -99,15 +100,13 @@ def test_the_observer_reads_what_the_product_writes(tmp_path, bits, value):
     record = TrainingRecord((0, 0, 1), (0, 0, 0), (1, 0, 0), 1)
     delta = np.full(backbone.parameter_count, value, np.float32)
     payload = encode_update(backbone, record, delta, bits)
-    exceptions = ProductUsedLabels.create(end, np.array([end - 1])).exceptions
+    next_used = ProductUsedLabels.create(end, np.array([end - 1]), ((1, 5),))
     upload = Upload(3, "box", 7, compute_digest(payload), payload)
-    Outbox(tmp_path).write_upload(
-        upload, LabelRange(LogPosition(0, 0), writer.end, (b"", exceptions))
-    )
+    Outbox(tmp_path).write_upload(upload, LabelOutcomes(next_used=next_used))
     (log_file := tmp_path / "log").write_text('{"event":"labels_dropped","label_count":6}\n')
     disk = LabelObserver(History(1, Traffic()), "box", tmp_path, log_file).disk
     assert disk.labels == [StoredLabel(end - 1, 9, 0, 4, 7, 0), StoredLabel(end, 3, 2, 5, 7, 1)]
-    used = UsedLabels(0, []), UsedLabels(end, [end - 1])
+    used = UsedLabels(0, []), UsedLabels(end, [end - 1], [[1, 5]])
     assert disk.updates == [StoredUpdate(3, upload.digest, 1, not value, *used)]
     assert disk.dropped_count == 6
 

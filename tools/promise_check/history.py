@@ -77,10 +77,11 @@ class LabelBatch(Struct):
 
 
 class UsedLabels(Struct):
-    """Every label up to `position`, except `exceptions`."""
+    """Every label up to `position`, except `exceptions` and those in `gaps`."""
 
     position: int
     exceptions: list[int]
+    gaps: list[list[int]] = []  # each has the positions above its first value, up to its second
 
 
 class StoredUpdate(Struct):

@@ -82,7 +82,8 @@ def check_stored_labels(history: History, exports: dict[int, Export], result: Re
 
 
 def find_used(used: UsedLabels, positions: np.ndarray) -> np.ndarray:
-    return (positions <= used.position) & ~np.isin(positions, used.exceptions)
+    is_in_gap = np.ravel(used.gaps).searchsorted(positions) % 2 == 1
+    return (positions <= used.position) & ~np.isin(positions, used.exceptions) & ~is_in_gap
 
 
 def index_counted_rounds(history: History, box_id: str) -> dict[str, int]:

@@ -24,10 +24,12 @@ _ROWS = {
 }
 
 
-def decode_used_labels(position: list[int], exceptions: bytes) -> UsedLabels:
+def decode_used_labels(position: list[int], exceptions: bytes, gaps: list[list[int]]) -> UsedLabels:
     differences = np.frombuffer(exceptions and zlib.decompress(exceptions), "<i8")
     segment_number, offset = position
-    return UsedLabels(segment_number * _SEGMENT_BYTES_MAX + offset, differences.cumsum().tolist())
+    return UsedLabels(
+        segment_number * _SEGMENT_BYTES_MAX + offset, differences.cumsum().tolist(), gaps
+    )
 
 
 def decode_update(content: bytes) -> StoredUpdate:
@@ -43,7 +45,8 @@ def decode_update(content: bytes) -> StoredUpdate:
     update = StoredUpdate(record["round"], record["digest"], sum(example_counts), is_zero)
     if record.get("label_log_start"):  # 0.4.0 has none
         positions = record["label_log_start"], record["label_log_end"]
-        update.before, update.after = map(decode_used_labels, positions, record["label_exceptions"])
+        exceptions, gaps = record["label_exceptions"], record.get("label_gaps", [[], []])
+        update.before, update.after = map(decode_used_labels, positions, exceptions, gaps)
     return update
 
 
@@ -67,6 +70,7 @@ class LabelObserver:
         """Call this after the box's files were replaced or damaged, and before it starts."""
         self._offsets: dict[str, int] = {}
         self._update_identity = None
+        self._reports: set[tuple[str, str | bytes]] = set()
         self.disk = BoxDisk(self._box_id)
         self._history.box_disks.append(self.disk)
         self.read_files()
@@ -123,7 +127,11 @@ class LabelObserver:
         self._log_offset += len(content)
         for line in content.splitlines():
             if b'"labels_dropped"' in line:
-                self.disk.dropped_count += json.loads(line)["label_count"]
+                event = json.loads(line)
+                # A box that is killed during a report can repeat it. 0.5.0 logs no position.
+                key = (event.get("limit"), event.get("position", line))
+                self.disk.dropped_count += event["label_count"] * (key not in self._reports)
+                self._reports.add(key)
 
 
 def is_in_log(disk: BoxDisk, label: StoredLabel) -> bool:

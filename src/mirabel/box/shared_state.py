@@ -14,14 +14,15 @@ import struct
 import time
 import zlib
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
 
 from mirabel.box.cameras import CameraTable
 from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
-from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.dropped_labels import DropCause
+from mirabel.box.storage.label_segments import LogPosition, unpack_position
 from mirabel.learning.model.examples import CameraExamples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
@@ -41,9 +42,7 @@ SWAP_COUNT_MAX = 32
 LABEL_FLUSH_COUNT_MAX = 128
 LABEL_ID_WARNING_S = 86_400
 
-# The server counts the last, which is an eviction that could leave no tombstone.
-DropCause = Literal["disk", "count", "unwritable"]
-_DROP_CAUSES: tuple[DropCause, ...] = ("disk", "count", "unwritable")
+_DROP_CAUSES: tuple[DropCause, ...] = get_args(DropCause)
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
@@ -366,17 +365,17 @@ class SharedState:
             content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
-    def record_dropped_labels(self, cause: DropCause, label_count: int) -> None:
-        """Count and log labels that no update has trained on, and now none will."""
+    def record_dropped_labels(self, cause: DropCause, label_count: int, position: int) -> None:
+        """Count and log labels that no update will train on. A repeat has the same `position`."""
         if label_count:
             self._dropped_label_counts[_DROP_CAUSES.index(cause)] += label_count
-            limit = "count" if cause == "count" else "disk"
-            logger.warning("labels_dropped", extra={"limit": limit, "label_count": label_count})
+            text = "{}:{}".format(*unpack_position(position))
+            details = {"limit": cause, "label_count": label_count, "position": text}
+            logger.warning("labels_dropped", extra=details)
 
     def count_dropped_labels(self) -> dict[str, int]:
-        """Return their number by the limit."""
-        evicted_count, excess_count, unwritable_count = self._dropped_label_counts
-        return {"disk": evicted_count + unwritable_count, "count": excess_count}
+        """Return their number by the cause."""
+        return dict(zip(_DROP_CAUSES, self._dropped_label_counts, strict=True))
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""

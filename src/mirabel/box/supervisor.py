@@ -19,8 +19,8 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.quota_pacer import QuotaPacer
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import find_log_end
 from mirabel.box.storage.models import read_camera_names
+from mirabel.box.storage.outbox import Outbox
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.trainer import run_trainer
 from mirabel.common.cores import restrict_cores_to_quota
@@ -227,7 +227,7 @@ def _run_children(
         stack.callback(agent.stop, STOP_TIMEOUT_S)
         stack.callback(shared_state.set_serving_version, 0)
         stack.callback(server.stop, STOP_TIMEOUT_S)
-        shared_state.set_label_log_end(find_log_end(config.data_dir))
+        shared_state.set_label_log_end(Outbox(config.data_dir).find_next_position())
         shared_state.record_label_flush(time.monotonic())
         gc.freeze()
         server.start()

@@ -206,8 +206,8 @@ async def test_labels_of_a_long_outage_or_freeze_count_after_a_reboot(
 
 
 @pytest.mark.parametrize("loss", ["update_files", "manifest"])
-async def test_labels_never_count_twice_if_the_verdict_is_lost(
-    training_box, box, monkeypatch, loss
+async def test_labels_train_again_with_a_warning_if_the_verdict_is_lost(
+    training_box, box, monkeypatch, caplog, loss
 ):
     await training_box.train()
     await training_box.end_round("uploaded")
@@ -218,7 +218,8 @@ async def test_labels_never_count_twice_if_the_verdict_is_lost(
     else:
         patch_statuses(monkeypatch, [create_reply(UploadStatus("unknown", reason="pruned"))])
     await training_box.boot()
-    await assert_counted_once(training_box, 0)
+    await assert_counted_once(training_box, 40)
+    assert caplog.messages.count("label_use_unknown") == 1
 
 
 @pytest.mark.parametrize(("is_counted", "example_count"), [(True, 0), (False, 40)])

@@ -13,8 +13,8 @@ from mirabel.box.storage.label_log import (
     LabelLogReader,
     LabelLogWriter,
     LabelRecord,
-    LogPosition,
 )
+from mirabel.box.storage.label_segments import LogPosition
 from tests.box.storage.test_frames import create_request, list_kept_numbers, open_queue, open_store
 from tests.box.storage.test_label_log import read_times
 from tests.support.fake_coordinator import FakeFleet

@@ -6,22 +6,29 @@ import os
 from pathlib import Path
 from unittest.mock import Mock
 
+import numpy as np
+
 from mirabel.box.storage.models import ModelFile, ModelStore
-from mirabel.box.storage.outbox import Outbox
+from mirabel.box.storage.outbox import LabelOutcomes, Outbox
 from mirabel.common.files import compute_digest, open_data_directory
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.wire.client import Upload
 from tests.support.learning import load_small_model
 
 
 def test_no_flipped_bit_changes_the_stored_update(tmp_path):
     outbox, path = Outbox(tmp_path), tmp_path / "update"
-    outbox.write_upload(upload := Upload(3, "box-0000", 2, compute_digest(b"step"), b"step"))
+    used = UsedLabels.create(1 << 37, np.array([5, 1 << 36]), ((7, 9),))
+    labels = LabelOutcomes(used, used._replace(position=1 << 38, dropped_count=3, outlier_count=4))
+    upload = Upload(3, "box-0000", 2, compute_digest(b"step"), b"step")
+    outbox.write_upload(upload, labels)
     assert outbox.read_upload() == upload
     content = path.read_bytes()
     for index in range(8 * len(content)):
         path.unlink()
         path.write_bytes((int.from_bytes(content) ^ 1 << index).to_bytes(len(content)))
         assert outbox.read_upload() in (None, upload)
+        assert outbox.load_update()[2] == labels
 
 
 def test_read_only_directory_with_a_temporary_file_opens(tmp_path, monkeypatch):

@@ -9,9 +9,10 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from mirabel.box.storage import label_log
-from mirabel.box.storage.evicted_labels import settle_evicted_labels
-from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord, pack_position
+from mirabel.box.storage import evicted_labels
+from mirabel.box.storage.dropped_labels import DroppedLabels
+from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_segments import pack_position
 from mirabel.learning.training.unused_labels import UsedLabels
 from tests.support.learning import create_data, load_small_model, serve_examples
 
@@ -51,14 +52,15 @@ def test_unused_labels_outlast_newer_used_ones_and_their_eviction_is_counted(
     tmp_path, monkeypatch, examples, is_disk_full
 ):
     def count_dropped_labels():
-        end_position = pack_position(label_log.find_log_start(tmp_path))
-        return sum(dropped_counts) + settle_evicted_labels(tmp_path, end_position, used, used)
+        dropped = DroppedLabels(tmp_path, 48, lambda _, count, __: dropped_counts.append(count))
+        dropped.settle_evicted_labels(dropped.load_tombstones(used), used, used)
+        return sum(dropped_counts)
 
     if is_disk_full:
         error = OSError(errno.ENOSPC, "no space")
-        monkeypatch.setattr(label_log, "write_tombstone", Mock(side_effect=error))
+        monkeypatch.setattr(evicted_labels, "write_atomically", Mock(side_effect=error))
     dropped_counts, used = [], UsedLabels()
-    writer = LabelLogWriter(tmp_path, BYTES_MAX, 1, lambda: used, dropped_counts.append)
+    writer = LabelLogWriter(tmp_path, BYTES_MAX, 1, lambda: used)
     writer.append_record(LabelRecord(0, examples))
     deferred = pack_position(writer.end) - np.arange(2)
     for time_s in range(1, 1001):

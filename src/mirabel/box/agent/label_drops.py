@@ -1,4 +1,4 @@
-"""Decides which labels no update will count, and reports each of them once.
+"""Decides when labels that no update will count are reported, and removes them from the jobs.
 
 An evicted label can count in the round of its eviction, from the trainer's memory. After that, or
 after a restart of the agent, it is dropped.
@@ -8,16 +8,17 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.round_machine import RoundMachine
-from mirabel.box.storage.evicted_labels import settle_evicted_labels
-from mirabel.box.storage.label_log import LogPosition, find_log_start, pack_position
+from mirabel.box.storage.dropped_labels import DroppedLabels
 from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.wire.client import Upload
 
 _PERIOD_COUNT_MAX = 2  # between two reviews, while an outage or a freeze prolongs the round
+_AUDIT_INTERVAL = 4  # rounds between two checks of the waiting labels, unless one is unreadable
 
 
 class LabelDropper:
@@ -35,8 +36,16 @@ class LabelDropper:
         self._reviewed_round, self._review_time_s = machine.key.round, 0.0
         # A new update replaces the stored one's range, so it waits for the reviews that need it.
         self.lock = asyncio.Lock()
+        self._dropped = DroppedLabels(
+            context.config.data_dir,
+            context.model.spec.input_bytes,
+            context.shared_state.record_dropped_labels,
+        )
+        self._audit_round = 0  # in which the next audit is due
+        self._failures = FailureLog("label_log_audit")
         # The trainer may still hold labels that an earlier agent has reported.
-        machine.drop_labels(_find_evicted_end(context.config.data_dir))
+        end = self._dropped.load_tombstones(machine.used_labels)
+        machine.drop_labels(end, self._dropped.damaged_ranges)
 
     def review_round(self) -> None:
         """Call this regularly, and after each directive."""
@@ -46,29 +55,44 @@ class LabelDropper:
             self._reviewed_round, self._review_time_s = round_number, now_s
             self._tasks.create_task(self.drop_labels())
 
-    async def drop_labels(self, has_counted: bool = False) -> None:
-        """Call this after each verdict. `has_counted` if it has changed the used labels."""
-        context, machine = self._context, self._machine
+    async def drop_labels(self, counted: Upload | None = None) -> None:
+        """Call this after each verdict, with the update the first time that it has counted."""
+        machine, disk, dropped = self._machine, self._context.disk, self._dropped
         async with self.lock:
-            previous = machine.dropped_end_position
-            machine.drop_labels(await context.disk.run(_find_evicted_end, context.config.data_dir))
+            if counted is not None:
+                await disk.run(self._record_counted, counted, machine.used_labels)
+            self._drop_from_jobs(await disk.run(dropped.load_tombstones, machine.used_labels))
             outcomes = (machine.dropped_end_position, machine.used_labels, machine.next_used_labels)
-            if machine.dropped_end_position != previous:
-                self._on_job_change()
-            await context.disk.run(self._report_labels, *outcomes, has_counted)
+            await disk.run(dropped.settle_evicted_labels, *outcomes)
+            if machine.used_labels == machine.next_used_labels:
+                await self._audit_log()
 
-    def _report_labels(
-        self, end_position: int, used: UsedLabels, next_used: UsedLabels, has_counted: bool
-    ) -> None:
-        data_dir, state = self._context.config.data_dir, self._context.shared_state
-        label_count = settle_evicted_labels(data_dir, end_position, used, next_used)
-        state.record_dropped_labels("disk", label_count)
-        if has_counted:
-            with contextlib.suppress(OSError, ValueError):
-                state.record_dropped_labels("count", Outbox(data_dir).take_dropped_count())
+    async def _audit_log(self) -> None:
+        """A label that the trainer may hold is not checked, since it can still count."""
+        machine, dropped = self._machine, self._dropped
+        used, end = machine.used_labels, machine.dropped_end_position
+        is_due = machine.key.round >= self._audit_round or bool(machine.job_used_labels.gaps)
+        if is_due:
+            end = max(end, used.position, machine.idle_position)
+        if used.get_first_unused_position() > end:
+            return
+        if error := await self._context.disk.run(dropped.settle_damaged_labels, end, used):
+            self._failures.record_failure(error)
+        elif is_due:
+            self._failures.record_success()
+            self._audit_round = machine.key.round + _AUDIT_INTERVAL
+        self._drop_from_jobs(0)
 
+    def _drop_from_jobs(self, end_position: int) -> None:
+        previous = self._machine.job_used_labels
+        self._machine.drop_labels(end_position, self._dropped.damaged_ranges)
+        if self._machine.job_used_labels != previous:
+            self._on_job_change()
 
-def _find_evicted_end(data_dir: Path) -> int:
-    """Unused labels are evicted oldest first, so all of those precede the log's start."""
-    start = find_log_start(data_dir)
-    return pack_position(start) if start > LogPosition(1, 0) else 0
+    def _record_counted(self, upload: Upload, used: UsedLabels) -> None:
+        report_labels = self._context.shared_state.record_dropped_labels
+        report_labels("count", used.dropped_count, used.position)
+        report_labels("outlier", used.outlier_count, used.position)
+        with contextlib.suppress(OSError):  # then a restart asks and reports again
+            is_durable = bool(used.dropped_count or used.outlier_count)
+            Outbox(self._context.config.data_dir).record_counted(upload, is_durable)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.round_machine import RoundMachine
-from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.label_segments import LogPosition
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.box.training.label_positions import read_labels_again
 from mirabel.box.training.messages import TrainingJob

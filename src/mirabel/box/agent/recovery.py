@@ -9,18 +9,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirabel.box.config import BoxConfig
-from mirabel.box.storage.evicted_labels import read_evicted_positions
-from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.label_segments import LogPosition, unpack_position
 from mirabel.box.storage.models import get_model_path
+from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.core import encode_snapshot, resize_guidance
-from mirabel.box.training.label_positions import read_labels_again
+from mirabel.box.training.label_positions import read_labels
 from mirabel.box.training.messages import Checkpoint, Snapshot, SnapshotHeader, TrainingJob
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.learning.exchange.updates import TrainingRecord
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.training.unused_labels import UsedLabels
 
 # Below this share of the device, a trainer that is late has another fault.
 SERVING_FRACTION_MIN = 0.25
@@ -72,19 +72,22 @@ def _add_arrivals(
     config: BoxConfig, model: Model, job: TrainingJob, log_end: LogPosition, header: SnapshotHeader
 ) -> SnapshotHeader:
     """Give the update the weight of the stable model's labels since the last counted one."""
-    counts, all_positions = np.zeros(model.task_count, int), []
-    used, start = header.next_used_labels, job.used_labels.get_first_unused_position()
-    end = used.position
-    for examples, positions in read_labels_again(config.data_dir, log_end, job.base.version, start):
+    used, history = header.next_used_labels, read_task_history(config.data_dir)
+    counts, all_positions = np.zeros(model.task_count, int), [used.list_exceptions()]
+    start, end = unpack_position(job.used_labels.position), used.position
+    reader = LabelLogReader(config.data_dir, start.segment_number)
+    for item, positions in read_labels(reader.read_records(log_end), history, job.base.version):
         all_positions.append(positions)
+        examples = item.examples
         rows = model.can_train(examples.labels, examples.task_indices)
         rows &= (positions > job.used_labels.position) & (examples.variants == STABLE)
         rows[rows] = job.focus.label_filter.select_rows(examples.select_rows(rows))
         counts += np.bincount(examples.task_indices[rows], minlength=model.task_count)
         end = int(positions[rows].max(initial=end))
     record = replace(header.record, arrival_counts=tuple(counts.tolist()))
-    positions = np.unique(np.concatenate([*all_positions, read_evicted_positions(config.data_dir)]))
-    dropped_count = used.dropped_count
-    used = UsedLabels.create(end, positions[used.find_unused(positions)])
-    used = used._replace(dropped_count=dropped_count + used.dropped_count)
-    return replace(header, record=record, next_used_labels=used)
+    positions = np.unique(np.concatenate(all_positions))
+    unused = positions[used.find_unused(positions)]
+    advanced = used.advance_position(end, unused, reader.list_unread_ranges())
+    dropped_count = used.dropped_count + advanced.dropped_count
+    advanced = advanced._replace(dropped_count=dropped_count, outlier_count=used.outlier_count)
+    return replace(header, record=record, next_used_labels=advanced)

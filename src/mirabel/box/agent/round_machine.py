@@ -14,7 +14,8 @@ is the only durable one: an accepted update is sent again if a directive shows t
 
 A label is used up only by a counted update that trained on it. `_record_counted` is that event,
 and nothing else moves `used_labels`. The next round's training waits for the verdict on the stored
-update, so no label is in two counted updates. A job also omits the labels that `drop_labels` names.
+update, so no label is in two counted updates, unless that verdict is `unknown`. A job also omits
+the labels that `drop_labels` names.
 """
 
 import math
@@ -29,6 +30,7 @@ from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.training.position_ranges import Ranges
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.label_turns import (
     LabelTurn,
@@ -158,8 +160,9 @@ class RoundMachine:
         self._log_end_position = 0
         self.idle_position = 0  # as in `find_waiting_labels`
         self._turn_key: RoundKey | None = None  # whose turn has been reviewed
-        self.used_labels = self._job_used_labels = used_labels
+        self.used_labels = self.job_used_labels = used_labels
         self.dropped_end_position = 0  # no new update counts an earlier label
+        self._dropped_ranges: Ranges = ()
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
         self._pending_used_labels = stored_used_labels
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
@@ -216,11 +219,12 @@ class RoundMachine:
         """`used_labels`, if the update that awaits its verdict counts."""
         return self.used_labels if self._pending_upload is None else self._pending_used_labels
 
-    def drop_labels(self, end_position: int) -> None:
-        """Count no label before `end_position` in a new update, unless one is being stored."""
+    def drop_labels(self, end_position: int, ranges: Ranges = ()) -> None:
+        """Apply `UsedLabels.drop_labels` to every new update, unless one is being stored."""
         if self._phase is not _Phase.STORING:
             self.dropped_end_position = max(self.dropped_end_position, end_position)
-            self._job_used_labels = self.used_labels.drop_labels(self.dropped_end_position)
+            self._dropped_ranges = ranges
+            self.job_used_labels = self.used_labels.drop_labels(self.dropped_end_position, ranges)
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
@@ -291,8 +295,7 @@ class RoundMachine:
         is_counted = status.state == "counted" and status.digest == upload.digest
         if upload is self._pending_upload:
             self._pending_upload = None
-            # Without the manifest, only this assumption keeps a label from counting twice.
-            if is_counted or status.state == "unknown":
+            if is_counted:
                 self._record_counted()
         if is_counted:
             return self._record_result(upload.round, UploadOutcome.ACCEPTED.value, upload.digest)
@@ -338,7 +341,7 @@ class RoundMachine:
             files,
             directive.guidance,
             self._get_stop_time_s(),
-            self._job_used_labels,
+            self.job_used_labels,
             self._get_turn(),
         )
 
@@ -348,7 +351,7 @@ class RoundMachine:
         if self._turn_key == job.key or not is_turn_round(job.key.round):
             return False
         self._turn_key = job.key
-        may_wait = job.used_labels.exceptions or focus.label_filter.functions
+        may_wait = job.used_labels.has_waiting_labels or focus.label_filter.functions
         has_idled = self.idle_position > job.used_labels.position
         return bool(may_wait or has_idled or focus.clean_task_indices) and not has_recent_drift(
             self._models.selector, onset_max_s
@@ -400,7 +403,8 @@ class RoundMachine:
         self.invitation.record_counted()
         if self._pending_used_labels.position >= self.used_labels.position:
             self.used_labels = self._pending_used_labels
-            self._job_used_labels = self.used_labels.drop_labels(self.dropped_end_position)
+            dropped = (self.dropped_end_position, self._dropped_ranges)
+            self.job_used_labels = self.used_labels.drop_labels(*dropped)
 
     def _is_awaiting_verdict(self) -> bool:
         return self._pending_upload is not None and _get_key(self._pending_upload) != self.key
@@ -470,7 +474,7 @@ class RoundMachine:
             code = "no_compute" if header.is_step_pending else "nothing_new"
             return self._record_result(self.key.round, code)
         self._phase = _Phase.STORING
-        has_labels = header.next_used_labels != self._job_used_labels
+        has_labels = header.next_used_labels != self.job_used_labels
         payload = self.invitation.submit_update(payload, has_labels)
         return [StoreUpdate(self.key, payload, header.next_used_labels)]
 

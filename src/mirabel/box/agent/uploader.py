@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.label_drops import LabelDropper
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.agent.recovery import SERVING_FRACTION_MIN, recover_update
@@ -24,8 +25,8 @@ from mirabel.box.agent.round_machine import (
     UploadResult,
     is_verdict,
 )
-from mirabel.box.storage.label_log import LogPosition, pack_position, unpack_position
-from mirabel.box.storage.outbox import LabelRange, Outbox
+from mirabel.box.storage.label_segments import LogPosition, pack_position
+from mirabel.box.storage.outbox import LabelOutcomes, Outbox
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey, TrainingJob
 from mirabel.common.allocator import release_free_memory
@@ -37,7 +38,7 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import GRACE_MAX_S
-from mirabel.wire.boxes import Directive
+from mirabel.wire.boxes import Directive, UploadStatus
 from mirabel.wire.client import RefusedError, UnavailableError, Upload, find_receipt
 
 logger = logging.getLogger(__name__)
@@ -45,6 +46,8 @@ logger = logging.getLogger(__name__)
 # Packet headers and one partly repeated transfer.
 OVERHEAD_FACTOR = 1.1
 STATUS_BYTES = 700  # of a request for a verdict, and its reply
+# A verdict is given up once rounds have passed for this many periods without it.
+_VERDICT_PERIODS_MIN = 1.5
 
 
 class Uploader:
@@ -65,11 +68,9 @@ class Uploader:
         self._send_task: asyncio.Task[None] | None = None
         self._round_start = (time.monotonic(), context.shared_state.get_serving_s())
         self._logged_end_time_s = -math.inf
-        stored = self._outbox.read_upload()
-        was_refused = stored is not None and self._outbox.was_refused(stored)
-        if stored is None:  # like a refused update, a header is not sent, and awaits its verdict
-            stored, was_refused = self._outbox.read_header(), True
-        labels = self._outbox.load_label_range(self._get_log_end())
+        stored, was_refused, labels = self._outbox.load_update()
+        self._counted = stored if stored and self._outbox.was_counted(stored) else None
+        self._query_failures = FailureLog("verdict_query")
         fleet, model = context.config.fleet, context.model
         codec = get_policy(fleet.policy, fleet.policy_overrides).codec
         self.machine = RoundMachine(
@@ -77,8 +78,8 @@ class Uploader:
             models,
             stored,
             was_refused,
-            used_labels=UsedLabels(pack_position(labels.start), labels.exceptions[0]),
-            stored_used_labels=UsedLabels(pack_position(labels.end), labels.exceptions[1]),
+            used_labels=labels.used,
+            stored_used_labels=labels.next_used,
             update_bytes=int(
                 estimate_update_bytes(model, codec.get_update_bits(model.trains_scales))
             ),
@@ -173,8 +174,7 @@ class Uploader:
 
     async def _store_update(self, key: RoundKey, payload: Bytes, used_labels: UsedLabels) -> None:
         context, start_time_s = self._context, time.monotonic()
-        (start, earlier, _), (end, later, count) = self.machine.used_labels, used_labels
-        labels = LabelRange(unpack_position(start), unpack_position(end), (earlier, later), count)
+        labels = LabelOutcomes(self.machine.used_labels, used_labels)
 
         def write_upload() -> Upload:
             digest = compute_digest(payload)
@@ -240,18 +240,41 @@ class Uploader:
         self.perform_effects(self.machine.finish_upload(upload, outcome, duration_s))
 
     async def _query_upload(self, upload: Upload) -> None:
-        interval_s = get_report_interval_s(self._context.config.fleet.round_period_s)
-        for backoff_s in generate_backoffs(interval_s / 100, interval_s):
-            with contextlib.suppress(UnavailableError, RefusedError):
-                if self._context.budget.allows_transfer(Priority.REPORT, STATUS_BYTES):
-                    status = await self._context.client.read_upload_status(upload)
-                    if is_verdict(status):
-                        break
-            await asyncio.sleep(backoff_s)
+        status, was_counted = await self._fetch_verdict(upload), upload is self._counted
+        if status.state == "unknown" and was_counted:
+            status = UploadStatus("counted", upload.digest)
         details = {"round": upload.round, "state": status.state, "reason": status.reason}
         receipt = find_receipt(upload, status)
         logger.info("upload_verdict", extra=details | {"receipt": receipt and receipt.digest})
-        previous = self.machine.used_labels
+        if status.state == "unknown":  # its labels are trained on again, and may count twice
+            logger.warning("label_use_unknown", extra=details)
+        previous, self._counted = self.machine.used_labels, None
         self.perform_effects(self.machine.accept_status(upload, status))
         self._on_job_change()
-        await self._dropper.drop_labels(self.machine.used_labels != previous)
+        is_first = self.machine.used_labels != previous and not was_counted
+        await self._dropper.drop_labels(upload if is_first else None)
+
+    async def _fetch_verdict(self, upload: Upload) -> UploadStatus:
+        """An outage has no limit, since no round is lost in it. Rounds with no verdict have one."""
+        context, period_s = self._context, self._context.config.fleet.round_period_s
+        if upload.box_id != context.config.id:
+            return UploadStatus("unknown", reason=f"the update is of the id {upload.box_id!r}")
+        interval_s = get_report_interval_s(period_s)
+        backoffs = generate_backoffs(interval_s / 100, interval_s)
+        failure_times_s: dict[int, float] = {}  # the first of each round
+        while True:
+            if context.budget.allows_transfer(Priority.REPORT, STATUS_BYTES):
+                try:
+                    if is_verdict(status := await context.client.read_upload_status(upload)):
+                        self._query_failures.record_success()
+                        return status
+                    reason = f"the replica answers {status.state!r}"
+                except (UnavailableError, RefusedError) as error:
+                    self._query_failures.record_failure(error)
+                    reason = str(error)
+                failure_times_s.setdefault(self.machine.key.round, time.monotonic())
+                # The first round may have spanned an outage, and early rounds last seconds.
+                times_s = list(failure_times_s.values())[1:]
+                if len(times_s) > 1 and times_s[-1] - times_s[0] > _VERDICT_PERIODS_MIN * period_s:
+                    return UploadStatus("unknown", reason=reason)
+            await asyncio.sleep(next(backoffs))

@@ -19,10 +19,10 @@ from mirabel.box.storage.label_log import (
     SEGMENT_COUNT,
     LabelLogReader,
     LabelLogWriter,
-    LogPosition,
     RowFields,
     pack_record,
 )
+from mirabel.box.storage.label_segments import LogPosition
 from mirabel.box.storage.label_tokens import hash_id
 from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.model.model import Model
@@ -102,7 +102,6 @@ class LabelQueue:
             bytes_max,
             segment_number_min,
             Outbox(config.data_dir).read_used_labels,
-            lambda label_count: shared_state.record_dropped_labels("unwritable", label_count),
         )
         self._failures = FailureLog("label_log_write")
         self._reader = LabelLogReader(config.data_dir)

@@ -10,7 +10,6 @@ import errno
 import functools
 import math
 import os
-import re
 import struct
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -22,9 +21,26 @@ import numpy as np
 import safetensors.numpy
 
 from mirabel.box.storage.evicted_labels import write_tombstone
+from mirabel.box.storage.label_segments import (
+    HEADER,
+    LogPosition,
+    get_log_directory,
+    get_segment_range,
+    list_log_files,
+    list_segments,
+    pack_position,
+    read_bodies,
+    unpack_position,
+)
 from mirabel.common.files import remove_obsolete_file, sync_directory
 from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.position_ranges import (
+    POSITION_MAX,
+    Ranges,
+    invert_ranges,
+    merge_ranges,
+)
 from mirabel.learning.training.unused_labels import UsedLabels
 
 FORMAT_VERSION = 4
@@ -37,9 +53,6 @@ SEGMENT_COUNT_MAX = 256
 _RECENT_SEGMENT_COUNT = 2
 _MERGED_BYTES_MAX = 4 << 20
 _MERGED_SPAN_MAX_S = 2.5
-_HEADER = struct.Struct("<II")  # the record's length and CRC-32
-_RECORD_PREFIX = struct.Struct("<IIQ")  # and the length of its safetensors header
-_SEGMENT_PATTERN = re.compile("[0-9]{12}")
 _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _INPUT_DATATYPES = {"uint8": "U8", "float32": "F32"}
 
@@ -52,51 +65,25 @@ class LabelRecord(NamedTuple):
     examples: Examples
     keys: Sequence[int] = ()  # for each label, a hash of its id, task and inputs
     round: int | None = None  # up to 0.4.0: that of the update that was to count it
-
-
-class LogPosition(NamedTuple):
-    segment_number: int
-    offset: int
+    position: int = 0  # of its last label, if it was read from the log
 
 
 LOG_POSITION_MAX = LogPosition(10**12, 0)
-_SEGMENT_BYTES_MAX = 1 << 36
-
-
-def pack_position(position: LogPosition) -> int:
-    return position.segment_number * _SEGMENT_BYTES_MAX + position.offset
-
-
-def unpack_position(position: int) -> LogPosition:
-    return LogPosition(*divmod(position, _SEGMENT_BYTES_MAX))
-
-
-def _get_directory(data_dir: Path) -> Path:
-    return data_dir / "labels"
-
-
-def _list_segments(directory: Path) -> list[Path]:
-    # `glob` would compile its pattern in every forked process: journal/box-memory.md.
-    try:
-        paths = list(directory.iterdir())
-    except (FileNotFoundError, NotADirectoryError, PermissionError):
-        return []
-    return sorted(path for path in paths if _SEGMENT_PATTERN.fullmatch(path.name))
 
 
 def find_log_start(data_dir: Path) -> LogPosition:
     """Return the start of the oldest segment that has not been evicted."""
     with contextlib.suppress(OSError):
-        if segments := _list_segments(_get_directory(data_dir)):
+        if segments := list_segments(get_log_directory(data_dir)):
             return LogPosition(int(segments[0].name), 0)
     return LogPosition(0, 0)
 
 
 def find_log_end(data_dir: Path) -> LogPosition:
-    """Return the position at which the next writer starts."""
+    """Return the position that follows the log's files. See also `Outbox.find_next_position`."""
     with contextlib.suppress(OSError):
-        if segments := _list_segments(_get_directory(data_dir)):
-            return LogPosition(int(segments[-1].name) + 1, 0)
+        if paths := list_log_files(get_log_directory(data_dir)):
+            return unpack_position(get_segment_range(paths[-1])[1])
     return LogPosition(1, 0)
 
 
@@ -107,16 +94,13 @@ class LabelLogWriter:
         bytes_max: int,
         segment_number_min: int = 1,
         read_used_labels: Callable[[], UsedLabels] | None = None,
-        record_dropped_labels: Callable[[int], None] | None = None,
     ) -> None:
         """Readers skip the segments below `segment_number_min`, even if those were deleted.
 
-        Segments with unused labels are evicted last, and leave a tombstone. If the disk refuses
-        it, `record_dropped_labels` gets their number.
+        Segments with unused labels are evicted last, and leave a tombstone.
         """
-        self._read_used_labels = read_used_labels or (lambda: UsedLabels((1 << 63) - 1))
-        self._record_dropped_labels = record_dropped_labels or (lambda _: None)
-        self._directory = _get_directory(data_dir)
+        self._read_used_labels = read_used_labels or (lambda: UsedLabels(POSITION_MAX))
+        self._directory = get_log_directory(data_dir)
         self._segment_number_min = segment_number_min
         self._bytes_max = bytes_max
         self.end = LogPosition(0, 0)  # of its last append that succeeded
@@ -143,7 +127,7 @@ class LabelLogWriter:
 
     def append_body(self, body: bytes) -> None:
         """Store a `pack_record` durably, or raise `OSError`, after which it may be retried."""
-        content = _HEADER.pack(len(body), zlib.crc32(body)) + body
+        content = HEADER.pack(len(body), zlib.crc32(body)) + body
         self._remove_unconfirmed_record()
         is_writing = False
         try:
@@ -167,7 +151,10 @@ class LabelLogWriter:
         except OSError as error:
             # The next record overwrites one that did not fit. If each such failure opened a
             # segment, `SEGMENT_COUNT_MAX` would evict the log.
-            if not (is_writing and error.errno in _NO_SPACE_ERRORS):
+            if is_writing and error.errno in _NO_SPACE_ERRORS:
+                with contextlib.suppress(OSError):  # a remainder would look like a damaged record
+                    os.ftruncate(descriptor, offset)
+            else:
                 self._discard_torn_record()
             raise
         self._unconfirmed = None
@@ -208,7 +195,7 @@ class LabelLogWriter:
     def _open_segment(self, record_bytes: int) -> BinaryIO:
         self.close()
         self._directory.mkdir(mode=0o700, exist_ok=True)
-        segments = _list_segments(self._directory)
+        segments = list_segments(self._directory)
         last_number = max(int(segments[-1].name) if segments else 0, self.end.segment_number)
         number = max(last_number + 1, self._segment_number_min)
         self._segment_bytes = max(self._bytes_max // SEGMENT_COUNT, record_bytes)
@@ -222,102 +209,102 @@ class LabelLogWriter:
     def _evict_segments(self, paths: Sequence[Path]) -> None:
         """Make room for one more. The newest always stays, so that numbers are never reused."""
         sizes, used = {path: path.stat().st_size for path in paths}, self._read_used_labels()
-        numbers = {unpack_position(x).segment_number for x in used.list_exceptions().tolist()}
 
         def has_unused_labels(path: Path) -> bool:
-            end = pack_position(LogPosition(int(path.name), sizes[path]))
-            return end > used.position or int(path.name) in numbers
+            start = get_segment_range(path)[0]
+            return used.may_have_unused(start, start + sizes[path])
 
         recent = paths[-_RECENT_SEGMENT_COUNT:]
         for path in sorted(paths[:-1], key=lambda item: item in recent or has_unused_labels(item)):
             total_bytes = self._segment_bytes + sum(sizes.values())
             if total_bytes <= self._bytes_max and len(sizes) < SEGMENT_COUNT_MAX:
                 return
-            positions = np.array(_list_positions(path) if has_unused_labels(path) else [], np.int64)
-            if len(positions := positions[used.find_unused(positions)]):
-                try:
-                    write_tombstone(path, positions)
-                except OSError:  # the segment goes anyway, or no further label could be stored
-                    self._record_dropped_labels(len(positions))
+            if has_unused_labels(path):
+                write_tombstone(path, used)
             remove_obsolete_file(path)
             del sizes[path]
 
 
-def _list_positions(path: Path) -> list[int]:
-    """Return those of a segment's labels. It reads no inputs, since it runs in the server."""
-    positions: list[int] = []
-    offset, start = 0, pack_position(LogPosition(int(path.name), 0))
-    with (
-        contextlib.suppress(OSError, ValueError, LookupError, struct.error),
-        path.open("rb") as file,
-    ):
-        size = os.fstat(file.fileno()).st_size
-        while offset < size:
-            file.seek(offset)
-            length, _, text_bytes = _RECORD_PREFIX.unpack(file.read(_RECORD_PREFIX.size))
-            if text_bytes >= length or (offset := offset + _HEADER.size + length) > size:
-                break
-            row_count = msgspec.json.decode(file.read(text_bytes))["task_indices"]["shape"][0]
-            positions += range(start + offset + 1 - row_count, start + offset + 1)
-    return positions
-
-
 class LabelLogReader:
-    """Yields each record once, starting with the oldest. It skips what was evicted or corrupted."""
+    """Yields each record once, starting with the oldest. `list_unread_ranges` has what it skips."""
 
     def __init__(self, data_dir: Path, segment_number_min: int = 0) -> None:
-        self._directory = _get_directory(data_dir)
-        self._segment_name = f"{segment_number_min:012d}"
-        self._offset = 0
+        self._directory = get_log_directory(data_dir)
+        self.position = LogPosition(segment_number_min, 0)
+        self._read_ranges = [(0, pack_position(LogPosition(1, 0)))]  # no segment has number 0
+        self.error: OSError | None = None  # the last that made it skip something
 
-    @property
-    def position(self) -> LogPosition:
-        return LogPosition(int(self._segment_name), self._offset)
+    def list_unread_ranges(self) -> Ranges:
+        """Return where the log may have, or have had, a label that was not yielded."""
+        self._read_ranges = list(ranges := merge_ranges(self._read_ranges))
+        return invert_ranges(ranges)
 
     def read_records(self, end: LogPosition = LOG_POSITION_MAX) -> Iterator[LabelRecord]:
-        # The listing precedes the reads, so a segment that has a successor is read to its end.
-        for path in _list_segments(self._directory):
-            if int(path.name) > end.segment_number:
-                return
-            if path.name > self._segment_name:
-                self._segment_name, self._offset = path.name, 0
-            if path.name == self._segment_name:
-                with contextlib.suppress(OSError):
-                    yield from self._read_segment(path, end)
+        for path, offset, offset_max in self._list_parts(self.position, end):
+            self.position = LogPosition(int(path.name), offset)
+            for record in self._read_part(path, offset, offset_max):
+                self.position = unpack_position(record.position)
+                yield record
+
+    def read_skipped_records(self, used: UsedLabels) -> Iterator[LabelRecord]:
+        """Try again the ranges before `position` that can have unused labels."""
+        for start, stop in self.list_unread_ranges():
+            if start < (stop := min(stop, pack_position(self.position))) and used.may_have_unused(
+                start, stop
+            ):
+                for part in self._list_parts(unpack_position(start), unpack_position(stop)):
+                    yield from self._read_part(*part)
 
     def read_durable_keys(self, segment_number: int) -> set[int]:
-        """Fsync a segment, and return the keys that the disk then has in it. Raise `OSError`.
-
-        This moves the reader's position.
-        """
+        """Fsync a segment, and return the keys that the disk then has in it. Raise `OSError`."""
         path = self._directory / f"{segment_number:012d}"
-        self._segment_name, self._offset = path.name, 0
         try:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
                 # After a failed write the cache has pages that no later fsync writes or reports.
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            records = self._read_segment(path, LOG_POSITION_MAX)
-            return {key for record in records for key in record.keys}
+            records = (_decode_record(body) for *_, body in read_bodies(path, 0, POSITION_MAX))
+            return {key for record in records if record for key in record.keys}
         except FileNotFoundError:
             return set()
 
-    def _read_segment(self, path: Path, end: LogPosition) -> Iterator[LabelRecord]:
-        with path.open("rb") as file:
-            file.seek(self._offset)
-            end_offset = os.fstat(file.fileno()).st_size
-            if int(path.name) == end.segment_number:
-                end_offset = min(end_offset, end.offset)
-            while len(header := file.read(_HEADER.size)) == _HEADER.size:
-                length, checksum = _HEADER.unpack(header)
-                # A power loss can leave zeros, which are an empty body with a valid checksum.
-                if not 0 < length <= end_offset - self._offset - _HEADER.size:
-                    return
-                if len(body := file.read(length)) < length or zlib.crc32(body) != checksum:
-                    return
-                self._offset += _HEADER.size + length
-                if record := _decode_record(body):
+    def _list_parts(
+        self, start: LogPosition, end: LogPosition
+    ) -> Iterator[tuple[Path, int, int | None]]:
+        """Yield each segment, and the offsets to read. `None` is the end of a closed segment."""
+        try:
+            # The listing precedes the reads, so a segment that has a successor is read to its end.
+            paths = list_segments(self._directory)
+        except OSError as error:
+            self.error, paths = error, []
+        for path in paths:
+            if start.segment_number <= (number := int(path.name)) <= end.segment_number:
+                offset, offset_max = start.offset * (number == start.segment_number), None
+                if number == end.segment_number:
+                    offset_max = end.offset
+                elif path is paths[-1]:
+                    offset_max = POSITION_MAX
+                yield path, offset, offset_max
+
+    def _read_part(self, path: Path, offset: int, offset_max: int | None) -> Iterator[LabelRecord]:
+        first, last = get_segment_range(path)
+        try:
+            limit = POSITION_MAX if offset_max is None else offset_max
+            for start, stop, body in read_bodies(path, offset, limit):
+                if record := _decode_record(body, first + stop):
+                    self._add_read_range(first + start, first + (offset := stop))
                     yield record
+            if offset_max is None and offset == path.stat().st_size:
+                self._add_read_range(first + offset, last)
+        except FileNotFoundError:  # it was evicted
+            pass
+        except OSError as error:
+            self.error = error
+
+    def _add_read_range(self, start: int, stop: int) -> None:
+        if self._read_ranges[-1][1] == start:
+            start, _ = self._read_ranges.pop()
+        self._read_ranges.append((start, stop))
 
 
 def merge_records(records: Iterable[LabelRecord]) -> Iterator[LabelRecord]:
@@ -395,7 +382,7 @@ def _describe_record(
     return struct.pack("<Q", len(text)) + text, struct.Struct(codes).pack
 
 
-def _decode_record(body: bytes) -> LabelRecord | None:
+def _decode_record(body: bytes, position: int = 0) -> LabelRecord | None:
     """Return `None` for a format that is newer than this program."""
     arrays = safetensors.numpy.load(body)
     format_version = arrays.pop("format", [1])[0]
@@ -410,4 +397,4 @@ def _decode_record(body: bytes) -> LabelRecord | None:
     round_number = int(arrays.pop("round")[0]) if "round" in arrays else None
     wall_time_s = arrays.pop("wall_time_s")[0]
     keys = arrays.pop("keys", np.empty(0, np.uint64)).tolist()
-    return LabelRecord(float(wall_time_s), Examples(**arrays), keys, round_number)
+    return LabelRecord(float(wall_time_s), Examples(**arrays), keys, round_number, position)

@@ -6,7 +6,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from mirabel.box.storage.label_log import LabelLogReader, LogPosition
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.label_segments import LogPosition
 from mirabel.learning.exchange.updates import read_record
 from mirabel.wire.client import Upload
 

@@ -24,6 +24,7 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.training.learner import Step, encode_delta
+from mirabel.learning.training.position_ranges import Ranges
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.label_turns import LabelTurn
 from mirabel.learning.variants.trials import Trial
@@ -102,11 +103,11 @@ class TrainerCore:
             self._learner.add_examples(examples.select_rows(rows), time_s, positions[rows])
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
-    def restore_labels(self, read_log: LogReader, evicted_positions: Array, now_s: float) -> None:
-        """Call this after each job's `add_labels`."""
+    def restore_labels(self, read_log: LogReader, unread: Ranges, now_s: float) -> None:
+        """Call this after each job's `add_labels`. `read_log` must omit the labels in `unread`."""
         if self._learner is None or (job := self.job) is None:
             return
-        self._learner.track_labels(evicted_positions)
+        self._learner.set_unread_ranges(unread)
         self._learner.restore_labels(read_log, now_s)
         if job.turn is not None and (self._turn is None or self._turn[0] != job.turn[0]):
             turn, base = job.turn
@@ -116,6 +117,7 @@ class TrainerCore:
                 learner.start_round(weights, base.version, base.variant, job.used_labels)
                 learner.set_guidance(resize_guidance(job.guidance, model.task_count))
                 learner.track_labels(self._learner.unused_positions)
+                learner.set_unread_ranges(unread)
                 learner.load_turn(turn, read_log, now_s)
                 self._replace_turn((turn, learner))
 

@@ -5,6 +5,7 @@ killed at any point.
 """
 
 import functools
+import itertools
 import math
 import os
 import time
@@ -15,7 +16,6 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.evicted_labels import read_evicted_positions
 from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.storage.task_history import read_task_history
@@ -62,6 +62,7 @@ class Trainer:
         self._task_history = read_task_history(data_dir)
         self._failed_files: set[ModelFile] = set()  # they are read again at the next job
         self._failures = FailureLog("training_model_load")
+        self._log_failures = FailureLog("label_log_read")
         self._has_mapped_file = False
 
     def run(self) -> None:
@@ -75,14 +76,12 @@ class Trainer:
         if self._core.accept_job(job):
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
             self._task_history = read_task_history(self._data_dir)
-        if self._core.job is not None:
-            data_dir, version = self._data_dir, self._core.job.base.version
-            self._read_labels(version, now_s)
-            self._core.restore_labels(
-                functools.partial(read_labels_again, data_dir, self._label_log.position, version),
-                read_evicted_positions(data_dir),  # after the log, so that no label is in neither
-                now_s,
-            )
+        if (job := self._core.job) is not None:
+            log, version = self._label_log, job.base.version
+            self._read_labels(job, now_s)
+            arguments, unread = (self._data_dir, log.position, version), log.list_unread_ranges()
+            read_log = functools.partial(read_labels_again, *arguments, omitted=unread)
+            self._core.restore_labels(read_log, unread, now_s)
         if self._has_mapped_file:
             self._release_memory()
 
@@ -124,23 +123,31 @@ class Trainer:
         self._has_mapped_file = True
         return model, weights
 
-    def _read_labels(self, version: int, now_s: float) -> None:
+    def _read_labels(self, job: TrainingJob, now_s: float) -> None:
         """Date labels as the agent did, since they are compared with the onsets of its alarms."""
-        flushes = self._shared_state.list_label_flushes()
+        flushes, version = self._shared_state.list_label_flushes(), job.base.version
         reader, history, wall_time_s = self._label_log, self._task_history, time.time()
-        # These precede the oldest flush. Only the wall clock spans a reboot.
+        reader.error = None
+        # These precede the oldest flush, or were skipped. Only the wall clock spans a reboot.
         end = flushes[0].end if flushes else LOG_POSITION_MAX
-        records = read_labels(reader, end, history, version) if end > reader.position else ()
-        for record, positions in records:
+        records = itertools.chain(
+            reader.read_skipped_records(job.used_labels),
+            reader.read_records(end) if end > reader.position else (),
+        )
+        for record, positions in read_labels(records, history, version):
             age_s = wall_time_s - record.wall_time_s
             age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
             self._label_time_s = max(self._label_time_s, now_s - age_s)
             self._core.add_labels(record.examples, self._label_time_s, positions)
         for time_s, end in flushes[1:]:
             if end > reader.position:
-                for record, positions in read_labels(reader, end, history, version):
+                for record, positions in read_labels(reader.read_records(end), history, version):
                     self._label_time_s = max(self._label_time_s, time_s)
                     self._core.add_labels(record.examples, self._label_time_s, positions)
+        if reader.error is None:
+            self._log_failures.record_success()
+        else:
+            self._log_failures.record_failure(reader.error)
 
     def _release_memory(self) -> None:
         self._has_mapped_file = False

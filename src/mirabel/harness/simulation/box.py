@@ -112,7 +112,7 @@ class SimulatedBox:
         self._waiting_labels: list[Label] = []
         self._flush_time_s = 0.0
         self._stored_upload: Upload | None = None
-        self._stored_labels = (UsedLabels(), UsedLabels())  # as in its `LabelRange`
+        self._stored_labels = (UsedLabels(), UsedLabels())  # as in its `LabelOutcomes`
         self._counted_round = 0  # the last that counted an update of this box
         # What the interval, and the round, have produced so far.
         self._reports: list[DeliveredReport] = []

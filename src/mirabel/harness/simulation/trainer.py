@@ -88,7 +88,7 @@ class SimulatedTrainer:
             labels, time_s, first_position = self._unread.popleft()
             examples = build_examples(labels, self._context.pools.inputs)
             self._core.add_labels(examples, time_s, first_position + np.arange(len(labels)))
-        self._core.restore_labels(self.read_log, np.zeros(0, np.int64), now_s)
+        self._core.restore_labels(self.read_log, (), now_s)
 
     def run_next_step(self, now_s: float) -> TrainerMessage | None:
         self._now_s, job = now_s, self._core.job

@@ -46,6 +46,7 @@ _STREAM_FRAME_COUNT_MIN, _STREAM_WINDOW_S = 64, 15.0
 _STATISTICS_ERROR_RATE_MIN = 0.4
 # The statistics and scales of fewer steps are worse than a variant's own, so they count in part.
 _WHOLE_UPDATE_STEP_COUNT = 32
+_RECENT_ROW_FRACTION = 0.9  # of a batch; the other rows are replayed
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
 
 # An update has steps of one kind: "fit" for few labels, "pooled" for fewer, "alignment" for none.
@@ -80,6 +81,7 @@ class _Round:
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
     lacks_compute: bool = False  # so it has an update even with no step
+    has_undrawn_labels: bool = False  # after the last step
     estimate: Estimate | None = None  # of the alignment that the weights hold
     pooled_steps: PooledSteps | None = None
     has_batch_statistics: bool = False  # steps on labels have set the running statistics
@@ -101,8 +103,8 @@ class _Round:
 class LocalLearner:
     """Turns examples and idle compute into one update per round. Deterministic for a seed.
 
-    An update uses up the labels that its steps drew, or all in the store once their epochs have
-    run. Every round trains on a label, until `start_round` is told that it is used up.
+    An update uses up only the labels that its steps drew, so steps continue past the epochs until
+    each is drawn. Every round trains on a label, until `start_round` is told that it is used up.
     """
 
     def __init__(self, model: Model, policy: Policy, costs: ComputeCosts, seed: int) -> None:
@@ -170,7 +172,7 @@ class LocalLearner:
             return
         time_s = now_s if time_s is None else time_s
         self.labels.add_labels(examples, positions, time_s)
-        self._store.add_examples(examples, time_s, positions)
+        self.labels.mark_outliers(self._store.add_examples(examples, time_s, positions))
         self._update_drifted_tasks(now_s)
         self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
 
@@ -269,7 +271,7 @@ class LocalLearner:
             return None
         if self._aligner is not None and self._has_few_frames(self._round, now_s):
             return self._plan_pooled_step(self._round, now_s)
-        if self._sample_credit < settings.batch_size:
+        if not self._is_step_due(self._round):
             return None
         slots = self._store.find_recent_slots(now_s)
         self._sample_credit = min(self._sample_credit, self._epoch_counts.max() * len(slots))
@@ -327,14 +329,15 @@ class LocalLearner:
             optimizer.apply_step(trajectory.weights, gradients, error)
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         credit = max(self._settings.batch_size, len(step.batch.labels))
-        # A fit's first steps need no credit, and leave no debt.
-        self._sample_credit -= min(credit, self._sample_credit) if step.kind == "fit" else credit
+        # A fit's first steps, and those for undrawn labels, need no credit and leave no debt.
+        is_free = step.kind == "fit" or self._sample_credit < self._settings.batch_size
+        self._sample_credit -= min(credit, self._sample_credit) if is_free else credit
         self._round.spent_credit += credit
         self._round.task_weight_sums += self._task_weights
         self._round.end_sequence = self.labels.sequence
-        is_complete = self._sample_credit < self._settings.batch_size
-        positions = self._store.get_positions() if is_complete else step.positions
-        self.labels.mark_trained(positions, step.sequences[1])
+        self.labels.mark_trained(step.positions, step.sequences[1])
+        self._store.mark_drawn(step.positions)
+        self._round.has_undrawn_labels = self._store.count_undrawn() > 0
 
     def get_progress(self) -> Progress | None:
         """Return `None` if no label and no unlabelled frame counts."""
@@ -391,9 +394,16 @@ class LocalLearner:
             return math.sqrt(min(record.step_count / _WHOLE_UPDATE_STEP_COUNT, 1))
         return 1.0
 
+    def _is_step_due(self, state: _Round) -> bool:
+        return self._sample_credit >= self._settings.batch_size or state.has_undrawn_labels
+
+    def _clear_marks(self) -> None:
+        self.labels.clear_marks()
+        self._store.clear_marks()
+
     def _restart_steps(self, state: _Round) -> None:
         self._optimizer.start_round()
-        self.labels.clear_marks()
+        self._clear_marks()
         state.restart_steps({})
         state.scale_gradients = None
 
@@ -453,8 +463,8 @@ class LocalLearner:
 
     def _plan_fit_step(self, state: _Round, slots: Array, now_s: float) -> Step | None:
         step_count = self.step_count if state.is_fit else 0
-        has_credit = self._sample_credit >= self._settings.batch_size
-        if step_count >= (self._settings.step_count_max if has_credit else FIT_STEP_COUNT_MIN):
+        is_due = self._is_step_due(state)
+        if step_count >= (self._settings.step_count_max if is_due else FIT_STEP_COUNT_MIN):
             return None
         if (batch := self._draw_batch(state.trajectory.weights, slots, now_s)) is None:
             return None
@@ -512,7 +522,7 @@ class LocalLearner:
             return 0.0
         trajectory, counter = state.trajectory, self._uncharged_operations
         others = self._store.read_other_inputs(slots, task_index)
-        self.labels.clear_marks()
+        self._clear_marks()
         state.restart_steps(
             compute_recentering(model, trajectory.base_weights, change, others, counter)
         )
@@ -522,7 +532,10 @@ class LocalLearner:
     def _draw_batch(self, weights: Weights, slots: Array, now_s: float) -> Batch | None:
         if self._model.anchoring is None:
             priorities = self._task_priorities * self._drift_priorities
-            return self._store.draw_batch(slots, priorities, now_s)
+            # The credit that the undrawn labels need is reserved for them.
+            credit = (self._sample_credit - self._settings.batch_size) * _RECENT_ROW_FRACTION
+            is_finishing = credit - self._settings.batch_size < self._store.count_undrawn()
+            return self._store.draw_batch(slots, priorities, now_s, is_finishing)
         batch_size, anchor_labels = self._settings.batch_size, None
         if self._model.trains_scales:
             batch_size, anchor_labels = (

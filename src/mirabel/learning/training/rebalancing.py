@@ -14,6 +14,8 @@ from mirabel.learning.model.spec import TaskSpec
 _PASS_COUNT = 3
 # Added to both counts of a category, so that a rare one keeps a weight near 1.
 _PRIOR_ROW_COUNT = 2.0
+_PREFERRED_COUNT_MIN = 2  # of a batch
+_WEIGHT_RATIO_MIN = 0.5  # a frame with less weight than another is of a more frequent category
 
 
 def compute_frame_weights(tasks: Sequence[TaskSpec], labels: Array, anchor_labels: Array) -> Array:
@@ -43,17 +45,40 @@ def draw_strata(
     weights: Array,
     count: int,
     generator: np.random.Generator,
+    is_preferred: Array | None = None,
 ) -> Array:
     """Return up to `count` distinct frames, one from each stratum in the order of their labels.
 
     Every batch then has the same mean count, which its statistics would otherwise subtract from
-    each estimate.
+    each estimate. `is_preferred` frames replace similar ones, which keeps that mean and the mix.
     """
     keys = [labels[index] for index in np.argsort([task.kind == "count" for task in tasks])]
     order = np.lexsort([generator.random(len(weights)), *keys])  # the last key decides first
     cumulative = weights[order].cumsum()
     positions = (np.arange(count) + generator.random(count)) / count * cumulative[-1]
-    return np.unique(order[cumulative.searchsorted(positions)])
+    indices = cumulative.searchsorted(positions)
+    if is_preferred is not None and is_preferred.any():
+        _substitute_frames(indices, weights[order], is_preferred[order])
+    return np.unique(order[indices])
+
+
+def _substitute_frames(indices: Array, weights: Array, is_preferred: Array) -> None:
+    """Move each of `indices` to the nearest preferred frame, unless that would change the mix.
+
+    A few move in any case, so that every frame is reached in a bounded number of draws.
+    """
+    is_free, strata = is_preferred.copy(), weights.cumsum() / weights.sum() * len(indices)
+    is_free[indices] = False
+    for is_forced in (False, True):
+        for row in np.flatnonzero(~is_preferred[indices]):
+            if is_forced and np.count_nonzero(is_preferred[indices]) >= _PREFERRED_COUNT_MIN:
+                return
+            distances = abs(strata - strata[indices[row]])
+            is_similar = (distances < 1) & (weights > _WEIGHT_RATIO_MIN * weights[indices[row]])
+            is_allowed = is_similar | (is_forced & (distances < 2))
+            if len(candidates := np.flatnonzero(is_free & is_allowed)):
+                indices[row] = candidates[distances[candidates].argmin()]
+                is_free[indices[row]] = False
 
 
 def _categorize(task: TaskSpec, labels: Array) -> Array:

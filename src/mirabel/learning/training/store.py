@@ -74,6 +74,7 @@ class ExampleStore:
         self._magnitudes = np.zeros(capacity)  # of float inputs
         self._positions = np.zeros(self._ring_capacity, np.int64)  # as in `UnusedLabels`
         self._is_unused = np.zeros(self._ring_capacity, np.bool)
+        self._is_undrawn = np.zeros(capacity, np.bool)  # unused, and in none of the round's steps
         self._used_labels = UsedLabels()
         self.drawn_positions: Array = np.zeros(0, np.int64)  # of the last batch's labels
 
@@ -87,11 +88,27 @@ class ExampleStore:
 
     def use_labels(self, used_labels: UsedLabels) -> None:
         self._used_labels, self._is_unused = used_labels, used_labels.find_unused(self._positions)
+        self.clear_marks()
+
+    def clear_marks(self) -> None:
+        """Call this when the round's steps are discarded."""
+        self._is_undrawn[: self._ring_capacity] = self._is_unused
+
+    def mark_drawn(self, positions: Array) -> None:
+        """Call this when a step has run on the labels at `positions`."""
+        slots = np.flatnonzero(self._is_undrawn)
+        self._is_undrawn[slots[np.isin(self._positions[slots], positions, kind="sort")]] = False
+
+    def count_undrawn(self) -> int:
+        return int(np.count_nonzero(self._times_s[self._is_undrawn] > -np.inf))
 
     def add_examples(
         self, examples: Examples, now_s: float, positions: Array | None = None
-    ) -> None:
-        """Without `positions`, the examples are used up already."""
+    ) -> Array:
+        """Without `positions`, the examples are used up already.
+
+        Return the positions of the labels that were dropped as outliers.
+        """
         for task_index in set(examples.task_indices.tolist()):
             self._restylers.pop(task_index, None)
         self._drop_rows(~self._find_recent_ring_rows(now_s))
@@ -101,14 +118,19 @@ class ExampleStore:
         self._write_rows(slots, newest, now_s)
         self._positions[slots] = 0 if positions is None else positions[-self._ring_capacity :]
         self._is_unused[slots] = self._used_labels.find_unused(self._positions[slots])
+        self._is_undrawn[slots] = self._is_unused[slots]
         has_history = self._settings.replay_fraction or self._settings.restyled_fraction
         if (has_history or self._groups_frames) and (rows := self._admit_rows(newest, now_s)):
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
             self._history_count += len(rows)
             self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
-        if self._input_dtype.kind == "f":
-            for task_index in set(newest.task_indices.tolist()):
-                self._drop_outliers(task_index)
+        if self._input_dtype.kind != "f":
+            return self._positions[:0]
+        times_s = self._times_s[: self._ring_capacity]
+        was_stored = times_s > -np.inf
+        for task_index in set(newest.task_indices.tolist()):
+            self._drop_outliers(task_index)
+        return np.compress(was_stored & (times_s == -np.inf), self._positions)
 
     def discard_examples(self, task_index: int, before_s: float) -> Array:
         """Return the positions of the recent examples that were dropped."""
@@ -171,11 +193,17 @@ class ExampleStore:
         slots = recent_slots[self._task_indices[recent_slots] != task_index]
         return self._read_inputs(slots[:_RESTYLING_ROW_COUNT_MAX])
 
-    def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
+    def draw_batch(
+        self, recent_slots: Array, task_priorities: Array, now_s: float, is_finishing: bool = False
+    ) -> Batch:
+        """If `is_finishing`, undrawn labels precede all others, whatever their tasks' priority."""
         replay_slots = self._draw_replay_slots(self._settings.batch_size, now_s)
         old_slots = self._draw_outdated_slots(recent_slots, now_s)
-        count = max(self._settings.batch_size - len(replay_slots) - len(old_slots), 1)
-        slots = self._draw_recent_slots(recent_slots, task_priorities, count)
+        count = self._settings.batch_size - len(old_slots)
+        if is_finishing and (undrawn_count := self.count_undrawn()) <= count:
+            replay_slots = replay_slots[: count - undrawn_count]  # which saves a step
+        count = max(count - len(replay_slots), 1)
+        slots = self._draw_recent_slots(recent_slots, task_priorities, count, is_finishing)
         slots = np.concatenate([old_slots, slots, replay_slots])
         self._record_draw(slots)
         inputs, task_indices = self._read_inputs(slots), self._task_indices[slots]
@@ -222,7 +250,8 @@ class ExampleStore:
         if anchor_labels is not None:
             weights = compute_frame_weights(self._tasks, strata, anchor_labels)
         count = batch_size - len(replayed)
-        sample = draw_strata(self._tasks, strata, weights, count, self._generator)
+        is_undrawn = np.bincount(frames, self._is_undrawn[slots])[recent] > 0
+        sample = draw_strata(self._tasks, strata, weights, count, self._generator, is_undrawn)
         frames = np.concatenate([recent[sample], replayed])
         self._record_draw(slots[np.isin(self._frame_keys[slots], keys[frames])])
         task_indices, rows = np.nonzero(labels[:, frames] >= 0)
@@ -325,16 +354,21 @@ class ExampleStore:
         for slot in slots.tolist():
             del self._inputs[slot]
 
-    def _draw_recent_slots(self, slots: Array, task_priorities: Array, count: int) -> Array:
+    def _draw_recent_slots(
+        self, slots: Array, task_priorities: Array, count: int, is_finishing: bool
+    ) -> Array:
         """Take the examples that have been used least, in proportion to their task's priority."""
         if len(slots) > count:
-            use_counts = self._use_counts[slots]
+            is_undrawn = self._is_undrawn[slots]
+            use_counts = np.maximum(self._use_counts[slots], 1) * ~is_undrawn
             spreads = np.where(use_counts < _ORDERED_USE_COUNT, 1, _UNORDERED_SPREAD)
             keys = np.minimum(use_counts, _ORDERED_USE_COUNT)
             keys += spreads * self._generator.random(len(slots), np.float32)
             keys /= task_priorities.take(self._task_indices[slots])
+            if is_finishing:
+                keys[is_undrawn] = -1 / (1 + keys[is_undrawn])
             slots = slots[keys.argpartition(count)[:count]]
-        self._use_counts[slots] += 1
+        self._use_counts[slots] = self._use_counts[slots] * ~self._is_undrawn[slots] + 1
         return slots
 
     def _draw_replay_slots(self, batch_size: int, now_s: float) -> Array:

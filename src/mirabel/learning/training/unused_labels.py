@@ -11,6 +11,14 @@ import numpy as np
 
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.position_ranges import (
+    POSITION_MAX,
+    Ranges,
+    find_in_ranges,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 
 # Bounds the memory during a long outage or freeze. Older labels keep only their positions.
 _LABEL_COUNT_MAX = 1 << 18
@@ -25,44 +33,78 @@ _DTYPE = np.dtype(
         ("variant", np.int8),  # that answered
         ("is_wrong", np.bool),
         ("is_trained", np.bool),  # by this round's steps
+        ("is_outlier", np.bool),  # no step draws it, and the update that passes it drops it
     ]
 )
 
 
 class UsedLabels(NamedTuple):
-    """Every label up to `position`, except those in `exceptions`."""
+    """Every label up to `position`, except those in `exceptions` and `gaps`.
+
+    A label leaves the unused ones only by `advance_position`, if it was read, or by `drop_labels`.
+    """
 
     position: int = 0
     exceptions: bytes = b""  # the compressed differences between their positions
     dropped_count: int = 0  # of the oldest unused labels, which `create` had no room for
+    gaps: Ranges = ()  # of the log, in which every label is unused, since none could be read
+    outlier_count: int = 0  # of the labels that the last update passed as sensor faults
 
     @classmethod
-    def create(cls, position: int, unused_positions: Array) -> Self:
+    def create(cls, position: int, unused_positions: Array, gaps: Ranges = ()) -> Self:
         positions = np.sort(unused_positions[unused_positions <= position])
         dropped_count = max(len(positions) - _EXCEPTION_COUNT_MAX, 0)
         differences = np.diff(positions[dropped_count:], prepend=0).astype("<i8").tobytes()
-        return cls(position, differences and zlib.compress(differences, 1), dropped_count)
+        exceptions = differences and zlib.compress(differences, 1)
+        return cls(position, exceptions, dropped_count, intersect_ranges(gaps, ((0, position),)))
 
-    def drop_labels(self, end_position: int) -> "UsedLabels":
-        """Take the labels before `end_position` as used."""
-        exceptions = self.list_exceptions()
-        return self.create(max(self.position, end_position), exceptions[exceptions >= end_position])
+    @property
+    def has_waiting_labels(self) -> bool:
+        """Whether a label that a counted update has passed may be unused."""
+        return bool(self.exceptions or self.gaps)
+
+    def advance_position(self, position: int, unused_positions: Array, unread: Ranges) -> Self:
+        """Use up the labels to `position`, except `unused_positions` and those in `unread`.
+
+        `unused_positions` must have every exception, and every label read, that no step drew.
+        """
+        gaps, position = self.find_unused_ranges(unread), max(position, self.position)
+        return self.create(position, unused_positions, gaps)
+
+    def drop_labels(self, end_position: int, ranges: Ranges = ()) -> Self:
+        """Take the labels before `end_position`, and the waiting ones in `ranges`, as used."""
+        ranges, exceptions = merge_ranges([(0, end_position), *ranges]), self.list_exceptions()
+        return self.create(
+            max(self.position, end_position),
+            exceptions[~find_in_ranges(ranges, exceptions)],
+            subtract_ranges(self.gaps, ranges),
+        )
 
     def list_exceptions(self) -> Array:
-        """If `exceptions` is corrupt, there are none, so that no label counts twice."""
-        try:
-            return np.frombuffer(zlib.decompress(self.exceptions), "<i8").cumsum()
-        except zlib.error:
-            return np.zeros(0, np.int64)
+        """Raise `zlib.error` if `exceptions` is corrupt."""
+        return np.frombuffer(self.exceptions and zlib.decompress(self.exceptions), "<i8").cumsum()
 
     def get_first_unused_position(self) -> int:
-        return int(self.list_exceptions().min(initial=self.position + 1))
+        position = self.gaps[0][0] if self.gaps else self.position
+        return int(self.list_exceptions().min(initial=position + 1))
 
     def find_unused(self, positions: Array) -> Array:
         is_unused: Array = positions > self.position
         if self.exceptions and not is_unused.all():
             is_unused |= np.isin(positions, self.list_exceptions())
+        if self.gaps:
+            is_unused |= find_in_ranges(self.gaps, positions)
         return is_unused
+
+    def find_unused_ranges(self, ranges: Ranges) -> Ranges:
+        """Return the parts of `ranges` in which every label is unused."""
+        return intersect_ranges(ranges, merge_ranges([*self.gaps, (self.position, POSITION_MAX)]))
+
+    def may_have_unused(self, start: int, stop: int) -> bool:
+        """Return whether the range `(start, stop)` can hold an unused label."""
+        ranges = ((start, stop),)
+        has_exception = self.exceptions and find_in_ranges(ranges, self.list_exceptions()).any()
+        return bool(has_exception or self.find_unused_ranges(ranges))
 
 
 class UnusedLabels:
@@ -74,6 +116,7 @@ class UnusedLabels:
         self.deferred = np.zeros(0, _DTYPE)
         self.used = UsedLabels()
         self.positions: Array = np.zeros(0, np.int64)  # sorted; also of the labels with no row
+        self.unread: Ranges = ()  # the parts of the log whose labels `positions` may lack
         self.sequence = 0  # of the newest label
 
     def __len__(self) -> int:
@@ -131,6 +174,10 @@ class UnusedLabels:
         rows = self._rows[: self.count_labels(sequence_max)]
         rows["is_trained"] |= np.isin(rows["position"], positions, kind="sort")
 
+    def mark_outliers(self, positions: Array) -> None:
+        if len(positions):
+            self._rows["is_outlier"] |= np.isin(self._rows["position"], positions)
+
     def clear_marks(self) -> None:
         self._rows["is_trained"] = False
 
@@ -138,6 +185,7 @@ class UnusedLabels:
         self.used, self.positions = used, self.positions[used.find_unused(self.positions)]
         self._rows = self._rows[used.find_unused(self._rows["position"])]
         self._add_deferred_rows(self._rows[:0])
+        self.track_labels(used.list_exceptions())
 
     def count_labels(self, sequence_max: int) -> int:
         return int(self._rows["sequence"].searchsorted(sequence_max, "right"))
@@ -154,9 +202,13 @@ class UnusedLabels:
         """
         if label_count == 0:
             return self.used
-        positions, is_trained = (self._rows[x][:label_count] for x in ("position", "is_trained"))
-        unused = np.delete(self.positions, self.positions.searchsorted(positions[is_trained]))
-        return UsedLabels.create(max(int(positions.max()), self.used.position), unused)
+        positions, is_trained, is_outlier = (
+            self._rows[name][:label_count] for name in ("position", "is_trained", "is_outlier")
+        )
+        indices = self.positions.searchsorted(positions[is_trained | is_outlier])
+        unused = np.delete(self.positions, indices)
+        used = self.used.advance_position(int(positions.max()), unused, self.unread)
+        return used._replace(outlier_count=int(np.count_nonzero(is_outlier & ~is_trained)))
 
     def count_by_task(
         self, label_count: int, is_trained: bool = False
@@ -169,6 +221,7 @@ class UnusedLabels:
     def count_arrivals(self, label_count: int) -> tuple[int, ...]:
         """Count those of the first `label_count` labels that no counted update has passed."""
         rows = self._rows[:label_count]
+        rows = rows[rows["is_trained"] | ~rows["is_outlier"]]
         return self._count_rows(rows[rows["position"] > self.used.position])
 
     def _count_rows(self, rows: Array) -> tuple[int, ...]:

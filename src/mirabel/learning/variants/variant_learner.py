@@ -19,6 +19,7 @@ from mirabel.learning.training.adaptation import (
     can_adapt_heads,
 )
 from mirabel.learning.training.learner import LocalLearner, Progress, Step
+from mirabel.learning.training.position_ranges import Ranges
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.label_turns import LabelTurn
 from mirabel.learning.variants.selection import TrainingFocus
@@ -115,12 +116,18 @@ class VariantLearner:
             if not rows.all():
                 deferred = examples.select_rows(~rows)
                 labels.add_labels(deferred, positions[~rows], now_s, is_deferred=True)
+                if positions[~rows][0] <= labels.used.position:  # the focus may take them
+                    self._restored_state = ()
                 examples, positions = examples.select_rows(rows), positions[rows]
         self._learner.add_examples(examples, now_s, positions)
 
     def track_labels(self, positions: Array) -> None:
         """As in `UnusedLabels`."""
         self._learner.labels.track_labels(positions)
+
+    def set_unread_ranges(self, ranges: Ranges) -> None:
+        """As in `UnusedLabels`."""
+        self._learner.labels.unread = ranges
 
     def restore_labels(self, read_log: LogReader, now_s: float) -> None:
         """Train on the deferred labels that suit the focus. It reads only after a change."""
