@@ -12,8 +12,11 @@ from mirabel.cluster.backups import import_records, prepare_restore, write_backu
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.join_tokens import create_token, list_tokens
 from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.rotation import rotate_authority, rotate_operator_credential, rotate_secret
 from mirabel.common.errors import InputError
 from mirabel.coordinator.fleet.registry import BoxEntry, BoxSnapshot
+from mirabel.security.tls import create_client_context
 from tests.support.coordinators import restore_replica, run_embedded_replica
 
 
@@ -116,3 +119,47 @@ async def test_backup_can_be_restored_again_after_the_largest_first_version(repl
     backup_file = await save_backup(replica)
     await restore_replica(replica, backup_file, 10**12)
     assert await restore_replica(replica, backup_file) > 10**12 + 10**9
+
+
+def copy_directory(replica):
+    copy = FleetLayout(replica.layout.directory / "copy")
+    for name in ("operator", "nodes"):
+        shutil.copytree(replica.layout.directory / name, copy.directory / name)
+    return copy
+
+
+async def test_version_exceeds_that_of_another_directorys_restore(replica):
+    backup_file, copy = await save_backup(replica), copy_directory(replica)
+    await restore_replica(replica, backup_file, 5 * 10**9)
+    import_records(copy, replica.layout, backup_file)
+    assert prepare_restore(copy, backup_file, None) > 5 * 10**9
+
+
+@pytest.mark.parametrize("rotate_key", [rotate_secret, rotate_authority])
+@pytest.mark.parametrize("copied_step", ["add", "retire"])
+async def test_directory_from_before_a_rotation_deploys_no_retired_key(
+    tmp_path, rotate_key, copied_step
+):
+    steps = ("add", "promote", "retire")
+    async with run_embedded_replica(tmp_path, tls=True) as replica:
+        earlier_file = shutil.copy(await save_backup(replica), tmp_path / "earlier")
+        for step in steps:
+            if step == copied_step:
+                copy = copy_directory(replica)
+            rotate_key(replica.layout, step)
+        replica.ssl_context = create_client_context(replica.layout.ca_file)
+        await replica.stop()
+        await replica.start()
+        await asyncio.to_thread(rotate_operator_credential, replica.layout)
+        replica.operator = OperatorClient(replica.layout.operator_config_file)
+        later_file = await save_backup(replica)
+        with pytest.raises(InputError, match="has retired the"):
+            import_records(copy, replica.layout, earlier_file)
+        with pytest.raises(InputError, match="had replaced the"):
+            prepare_restore(copy, later_file, 1000)
+
+        import_records(replica.layout, copy, earlier_file)
+        assert await restore_replica(replica, earlier_file, 1000) == 1000
+        for step in steps:  # the remedy if the other directory is lost
+            rotate_key(copy, step)
+        assert prepare_restore(copy, later_file, 2000) == 2000

@@ -6,10 +6,14 @@ import shutil
 
 import pytest
 
+from mirabel.cluster.backups import write_unconfirmed_backup
+from mirabel.cluster.operator_client import OperatorClient
 from mirabel.coordinator.consensus.etcd_log import get_member_files
+from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.storage.backup import BackupReader
 from tests.support.commands import run_command
-from tests.support.coordinators import run_embedded_replicas
+from tests.support.coordinators import restore_replica, run_embedded_replica, run_embedded_replicas
+from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.cluster
 
@@ -40,3 +44,34 @@ async def test_last_intact_copy_is_saved_with_a_warning(tmp_path, has_lost_etcd_
             assert backup.index.boxes["box-a"].revoked and backup.index.generations
             assert all(map(backup.read_blob, backup.index.catalog.list_keys()))
         assert (await survivor.send_request("POST", "/v1/replica/backup"))[0] == 403
+
+
+@pytest.mark.parametrize("lost_kind", ["model", "catalog"])
+async def test_survivor_that_lacks_the_newest_version_saves_the_one_before(
+    tmp_path, monkeypatch, lost_kind
+):
+    async def skip_catch_up(*_):
+        pass
+
+    async with run_embedded_replica(tmp_path) as replica:
+        monkeypatch.setattr(Archive, "catch_up", skip_catch_up)
+        await replica.send_upload(replica.create_upload("box-a"))
+        await replica.decide_round(1)
+        await replica.stop()
+        for path in replica.config.data_dir.glob(f"blobs/1-*.{lost_kind}"):
+            path.unlink()
+        await replica.start(waits_for_health=False)
+        await wait_until_async(lambda: has_unconfirmed_index(replica))
+        path = tmp_path / "backup.zip"
+        monkeypatch.setattr(OperatorClient.__init__, "__defaults__", (1.0, None))
+        index = await asyncio.to_thread(write_unconfirmed_backup, replica.layout, path)
+        assert (index.head.current.version, index.lost_version) == (1, 2)
+        monkeypatch.undo()
+        version = await restore_replica(replica, path)
+        model = await asyncio.to_thread(replica.operator.download_model, version)
+        assert model == replica.config.initial_model_file.read_bytes()
+
+
+async def has_unconfirmed_index(replica):
+    status, _ = await replica.send_request("POST", "/v1/replica/backup", "coordinator-0", "replica")
+    return status == 200

@@ -194,6 +194,24 @@ async def test_boot_without_coverage_fails_only_before_the_first_join(fleet):
         await fleet.join_box("b", timeout_s=0)
 
 
+async def test_repeated_join_that_reaches_no_server_fails_so_that_its_unit_retries(fleet):
+    await fleet.create_token()
+    await fleet.join_box("a")
+    await fleet.replica.stop()
+    options = ("--token-file", fleet.token_file, "--id", "a", "--timeout", 0)
+    with pytest.raises(OperationError, match="nothing was refreshed"):
+        invoke_command(
+            "join", fleet.replica.urls[0], *options, "--output-dir", fleet.directory / "a"
+        )
+
+
+async def test_token_commands_work_in_a_directory_that_cannot_be_written(fleet):
+    for name in ("join-tokens", "revoked-join-tokens"):
+        fleet.replica.layout.operator_config_file.with_name(name).touch()
+    token_id = await fleet.create_token()
+    assert (await fleet.run_command("join-token", "--revoke", token_id))["state"] == "revoked"
+
+
 async def test_joins_survive_a_restore_and_no_token_is_revived(fleet):
     token_id = await fleet.create_token("--uses", 3, "--tag", "depot=north")
     await fleet.join_box("before")

@@ -32,8 +32,13 @@ Model = TypeVar("Model", bound=StoredModel)
 
 class BackupDownload:
     def __init__(
-        self, client: OperatorClient, route_prefix: str, fetch_index: Callable[[], BackupIndex]
+        self,
+        client: OperatorClient,
+        route_prefix: str,
+        fetch_index: Callable[[], BackupIndex],
+        allows_earlier_version: bool = False,
     ) -> None:
+        self._allows_earlier_version = allows_earlier_version
         self._client = client
         self._route_prefix = route_prefix
         self._fetch_index = fetch_index
@@ -52,6 +57,8 @@ class BackupDownload:
                         write_blob(archive, key, content)
                         saved_keys.add(key)
                 if set(_list_live_keys(index.catalog)) <= saved_keys | self._lost_keys:
+                    if self._allows_earlier_version:
+                        index = _select_complete_version(index, saved_keys)
                     index = _restrict_index(index, saved_keys, self._lost_keys - saved_keys)
                     write_index(archive, index)
                     return index
@@ -105,7 +112,8 @@ def recover_index(index: BackupIndex) -> BackupIndex:
     if not content or index.restored_at:  # a restore's copy has later changes
         return index
     complete = msgspec.json.decode(content, type=BackupIndex)
-    complete = _restrict_index(complete, set(index.catalog.list_keys()), set())
+    saved_keys = set(index.catalog.list_keys())
+    complete = _restrict_index(_select_complete_version(complete, saved_keys), saved_keys, set())
     return replace(complete, last_reports=index.last_reports, lost_files=index.lost_files)
 
 
@@ -121,6 +129,17 @@ def _order_keys(catalog: Catalog) -> list[BlobKey]:
     keys = [*_list_live_keys(catalog), *(item.key for item in catalog.histories[:1])]
     keys += [key for item in versions for key in item.list_keys()]
     return list(dict.fromkeys([*keys, *reversed(catalog.list_keys())]))
+
+
+def _select_complete_version(index: BackupIndex, saved_keys: set[BlobKey]) -> BackupIndex:
+    """Make the newest version with all of its models current. The head keeps its other numbers."""
+    for version in reversed(index.catalog.versions):
+        if all(key in saved_keys or key.kind == "delta" for key in version.list_keys()):
+            if version.version == index.head.current.version:
+                break
+            head = replace(index.head, current=version, rollout=None)
+            return replace(index, head=head, lost_version=index.head.current.version)
+    return index
 
 
 def _restrict_index(

@@ -25,6 +25,7 @@ from mirabel.cluster.operator_client import (
     ReplicaUnavailableError,
     create_replica_client,
 )
+from mirabel.cluster.retired_keys import check_backup_keys, check_retired_keys, read_key_ids
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
@@ -113,7 +114,9 @@ def write_unconfirmed_backup(
     if not copies:
         raise OperationError("; ".join(map(str, results)))
     newest = max(copies, key=lambda item: (item.index.head.sequence, item.revision))
-    download = BackupDownload(client, UNCONFIRMED_BACKUP_PATH, lambda: newest.index)
+    download = BackupDownload(
+        client, UNCONFIRMED_BACKUP_PATH, lambda: newest.index, allows_earlier_version=True
+    )
     return download.write_archive(path, track)
 
 
@@ -125,19 +128,21 @@ def import_records(layout: FleetLayout, other: FleetLayout, backup_file: Path) -
             raise InputError(f"{item.directory} has no operator/config.toml")
     config = next(iter(read_coordinator_configs(layout).values()))
     secret = read_secret(config.secret_file)
+    check_retired_keys(layout, other)
+    records, paths = ChangeRecords(destination), other.list_config_files("coordinator")
+    retired_ids = records.read_retired_keys("secret").keys()
+    is_older = bool(paths and retired_ids and retired_ids & read_key_ids(other, "secret"))
     credential_file = source.with_name("credential")
     try:
-        if credential_file.exists():
+        if credential_file.exists() and not is_older:
             verify_credential(secret, read_credential(credential_file))
     except AuthenticationError as error:
         raise InputError(
-            f"{other.directory} belongs to another fleet, since {error}; if that secret was "
-            f"rotated since, delete {credential_file}"
+            f"{other.directory} belongs to another fleet, since {error}; if one of the two has "
+            "rotated the secret, restore in that one, without the other's operator/credential"
         ) from None
-    records = ChangeRecords(destination)
     with BackupReader(backup_file, config) as backup:
         history = FleetHistory(backup.index, records.read_boxes(), config.restored_version)
-    paths = other.list_config_files("coordinator")
     restored_version = read_toml(paths[0], CoordinatorConfig).restored_version if paths else 0
     records.import_records(ChangeRecords(source), history, restored_version)
     log = IntentLog(destination)
@@ -171,21 +176,24 @@ def prepare_restore(
     first_config = next(iter(configs.values()))
     with BackupReader(backup_file, first_config) as backup:
         backup.index = recover_index(backup.index)
-        highest = max(first_config.restored_version, backup.index.highest_number)
+        check_backup_keys(layout, backup.index)
+        records = ChangeRecords(layout.operator_config_file)
+        previous = max(
+            records.read_restored_version(), *(x.restored_version for x in configs.values())
+        )
+        highest = max(previous, backup.index.highest_number)
         first_version = first_version or _choose_first_version(backup.index, highest)
         backup.check_first_version(first_version)
-        for config in configs.values():
-            if config.restore and first_version <= config.restore.first_version:
-                raise InputError(
-                    f"first_version = {first_version} must exceed that of the previous restore, "
-                    f"{config.restore.first_version}"
-                )
+        if first_version <= previous:
+            raise InputError(
+                f"first_version = {first_version} must exceed that of the previous restore, "
+                f"{previous}"
+            )
         if 2 * highest <= FIRST_VERSION_MAX < first_version:
             raise InputError(
                 f"first_version = {first_version} must be at most {FIRST_VERSION_MAX}; "
                 "use the Unix time in seconds"
             )
-        records = ChangeRecords(layout.operator_config_file)
         if not accepts_small_steps:
             _check_later_readers(first_config, records, backup.index)
         index = _merge_known_tasks(records, backup.index)

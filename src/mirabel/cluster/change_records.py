@@ -3,9 +3,10 @@
 import contextlib
 import fcntl
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 import msgspec
 
@@ -16,6 +17,8 @@ from mirabel.coordinator.fleet.join_tokens import StoredToken
 from mirabel.coordinator.fleet.registry import BoxSnapshot
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.security.credentials import Role
+
+KeyKind = Literal["secret", "authority"]
 
 
 class ChangeRecords:
@@ -37,6 +40,9 @@ class ChangeRecords:
         `restored_version` is that of the last restore from the other directory.
         """
         boxes = other.read_boxes()
+        numbers = [restored_version, other.read_restored_version()]
+        numbers += (record.fleet_revision[0] for record in boxes.values())
+        _advance_generation(self._directory / "restored-version", max(numbers))
         is_drill = history.is_drill(restored_version, boxes.values())
         for box_id, record in history.select_records(boxes).items():
             self.write_box(box_id, record)
@@ -101,6 +107,17 @@ class ChangeRecords:
 
     def read_revoked_token_ids(self) -> set[str]:
         return set(_read_directory(self._directory / "revoked-join-tokens", bool))
+
+    def write_retired_key(self, kind: KeyKind, key_id: str) -> None:
+        _write_json(self._directory / "retired-keys" / kind / key_id, time.time())
+
+    def read_retired_keys(self, kind: KeyKind) -> dict[str, float]:
+        """Return the Unix time of each key's retirement, by its id."""
+        return _read_directory(self._directory / "retired-keys" / kind, float)
+
+    def read_restored_version(self) -> int:
+        """Return the highest first version of the imported directories' restores."""
+        return read_record(self._directory / "restored-version", int) or 0
 
     def write_small_steps(self, is_shared: bool) -> None:
         _write_json(self._directory / "shares-small-steps", is_shared)

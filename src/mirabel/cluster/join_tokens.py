@@ -13,7 +13,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.enrollment import BOX_TEMPLATE_NAME
 from mirabel.cluster.layout import FleetLayout
-from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.operator_client import OperatorClient, warn_if_unrecorded
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.fleet.join_tokens import StoredToken
@@ -67,7 +67,8 @@ def create_token(
         restored_version=0,  # so that any restore suspends it
         authority_ids=authority_ids,
     )
-    ChangeRecords(client.config_file).write_token(token.id, record)
+    with warn_if_unrecorded(f"join token {token.id}"):
+        ChangeRecords(client.config_file).write_token(token.id, record)
     return token, summary
 
 
@@ -86,7 +87,8 @@ def renew_token(
 def revoke_token(client: OperatorClient, token_id: str) -> TokenSummary:
     """It is recorded first, so a restore applies it even if the command does not finish."""
     _check_token_id(token_id)
-    ChangeRecords(client.config_file).write_token_revocation(token_id)
+    with warn_if_unrecorded(f"join token {token_id}"):
+        ChangeRecords(client.config_file).write_token_revocation(token_id)
     return _send_command(client, token_id, "revoke")
 
 

@@ -233,7 +233,7 @@ class OperatorClient:
                 if path and not intent.is_revocation:  # a restore still applies a revocation
                     self._intents.remove_intent(path)
                 raise
-            with _warn_if_unrecorded(intent.name):
+            with warn_if_unrecorded(intent.name):
                 record_result(result)
                 for item in (*superseded_paths, path) if path else ():
                     self._intents.remove_intent(item)
@@ -280,7 +280,7 @@ class OperatorClient:
         """A restore repeats `off` even if the command fails, and never repeats `on`."""
 
         def record_setting() -> None:
-            with _warn_if_unrecorded("shares_small_steps"):
+            with warn_if_unrecorded("shares_small_steps"):
                 self._records.write_small_steps(is_shared)
 
         if not is_shared:
@@ -319,7 +319,7 @@ class OperatorClient:
         path = f"/v1/admin/publish?record=true&{query}"
         reply = self.send_with_failover("POST", path, content, REPLY_TIMEOUT_S)
         result, tasks = msgspec.json.decode(reply, type=tuple[msgspec.Raw, tuple[TaskSpec, ...]])
-        with _warn_if_unrecorded("the tasks and classes"):
+        with warn_if_unrecorded("the tasks and classes"):
             self._records.write_tasks(tasks)
         return bytes(result)
 
@@ -336,7 +336,7 @@ class OperatorClient:
 
         if action == "tag":
             reply = run_command()
-            with _warn_if_unrecorded(box_id):
+            with warn_if_unrecorded(box_id):
                 record_reply(reply)
         else:
             intent = Intent("box", box_id, is_revocation=action == "revoke")
@@ -583,7 +583,7 @@ def _convert_errors(url: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _warn_if_unrecorded(subject: str) -> Iterator[None]:
+def warn_if_unrecorded(subject: str) -> Iterator[None]:
     """The change has already succeeded, so a failure to record it does not fail the command."""
     try:
         yield

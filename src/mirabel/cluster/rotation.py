@@ -11,22 +11,24 @@ from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
 
-from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.change_records import ChangeRecords, KeyKind
 from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
 from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorConfig, create_replica_client
 from mirabel.cluster.plan import LOOPBACK_HOST
+from mirabel.cluster.retired_keys import read_key_ids
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.gateway.config import GatewayConfig
-from mirabel.security.certificates import KeyPair, create_authority, issue_certificate
+from mirabel.security.certificates import KeyPair, create_authority, issue_certificate, list_key_ids
 from mirabel.security.credentials import (
     OPERATOR_NAME,
     Identity,
+    compute_key_id,
     generate_secret,
     issue_credential,
     read_secret,
@@ -45,7 +47,10 @@ def rotate_secret(layout: FleetLayout, step: Step) -> list[Path]:
     if step == "retire" and not pending_file.exists() and len(read_secret(paths[0]).split()) == 1:
         return paths
     new_key = _load_pending_key(pending_file, step, generate_secret).strip()
-    _write_keys(paths, _order_keys(read_secret(paths[0]).split(), new_key, step))
+    keys = _order_keys(read_secret(paths[0]).split(), new_key, step)
+    if step == "retire":
+        _record_retirement(layout, "secret", compute_key_id(new_key))
+    _write_keys(paths, keys)
     for config in _read_gateway_configs(layout) if step == "promote" else ():
         credential = issue_credential(new_key, Identity("gateway", config.id))
         write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
@@ -75,7 +80,10 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
         return paths
     pending_pem = _load_pending_key(pending_file, step, create_pem)
     [new_certificate] = _CERTIFICATE_PATTERN.findall(pending_pem)
-    _write_keys(paths, _order_keys(certificates, new_certificate, step))
+    certificates = _order_keys(certificates, new_certificate, step)
+    if step == "retire":
+        _record_retirement(layout, "authority", *list_key_ids(new_certificate))
+    _write_keys(paths, certificates)
     if step == "promote":
         key_pem = _CERTIFICATE_PATTERN.sub(b"", pending_pem).lstrip()
         write_atomically(_get_authority_key_file(layout), key_pem, mode=PRIVATE_MODE)
@@ -136,6 +144,11 @@ def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
     )
     write_atomically(client.config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
     return [client.config.credential_file]
+
+
+def _record_retirement(layout: FleetLayout, kind: KeyKind, new_id: str) -> None:
+    for key_id in set(read_key_ids(layout, kind)) - {new_id}:
+        ChangeRecords(layout.operator_config_file).write_retired_key(kind, key_id)
 
 
 def _order_keys(keys: list[bytes], new_key: bytes, step: Step) -> list[bytes]:

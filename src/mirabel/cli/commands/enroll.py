@@ -202,8 +202,6 @@ def join_box(
     from mirabel.cluster.joining import join_fleet
 
     result = join_fleet(url, token_file, box_id, output_dir, port, timeout_s)
-    if result.unavailable_reason:
-        print(f"Warning: nothing was refreshed: {result.unavailable_reason}", file=sys.stderr)
     if json:
         options.print_json(
             {
@@ -213,5 +211,7 @@ def join_box(
                 "refreshed": result.unavailable_reason is None,
             }
         )
-    else:
+    if result.unavailable_reason:  # the unit then repeats it soon
+        raise OperationError(f"nothing was refreshed: {result.unavailable_reason}")
+    if not json:
         print(f"{box_id} has joined. Run: mirabel box {result.config_file}")

@@ -57,6 +57,11 @@ def back_up_fleet(
             file=sys.stderr,
         )
     version = index.head.current.version
+    if index.lost_version:
+        print(
+            f"Warning: version {index.lost_version} is lost; the backup ends at version {version}.",
+            file=sys.stderr,
+        )
     if json:
         options.print_json(
             {

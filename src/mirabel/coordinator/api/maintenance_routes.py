@@ -27,7 +27,7 @@ from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import encode_last_reports
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import HEAD_KEY, Head
+from mirabel.coordinator.protocol.records import HEAD_KEY, Catalog, Head
 from mirabel.coordinator.storage.backup import (
     SAVED_KEYS_PREFIX,
     UNCONFIRMED_BACKUP_PATH,
@@ -71,7 +71,8 @@ class MaintenanceRoutes:
         head, _ = await node.replica.head_store.read_existing_head()
         # One read, because a command changes a box's generation and its entry together.
         entries = await node.membership.store.read_prefix(SAVED_KEYS_PREFIX)
-        return create_json_reply(await self._create_index(head, entries))
+        catalog = await node.replica.archive.read_catalog(head)
+        return create_json_reply(await self._create_index(head, catalog, entries))
 
     async def _post_unconfirmed_index(self, request: web.Request) -> web.Response:
         """Without a quorum an operator's credential may be revoked, so this takes a replica's."""
@@ -81,17 +82,31 @@ class MaintenanceRoutes:
         if HEAD_KEY not in entries:
             raise MetadataUnavailableError(f"{node.config.id} has no committed version")
         head = msgspec.json.decode(entries[HEAD_KEY].value, type=Head)
-        index = await self._create_index(head, entries)
+        index = await self._create_index(head, await self._read_any_catalog(head), entries)
         return create_json_reply(UnconfirmedIndex(index.fleet_revision[1], index))
 
-    async def _create_index(self, head: Head, entries: dict[str, Entry]) -> BackupIndex:
+    async def _read_any_catalog(self, head: Head) -> Catalog:
+        """If the head's has not arrived, return the oldest here: a later one may be uncommitted."""
+        replica = self._node.replica
+        try:
+            return await replica.archive.read_catalog(head)
+        except UnavailableError:
+            keys = [key for key in replica.blobs.list_keys() if key.kind == "catalog"]
+            for key in sorted(keys, key=lambda item: item.round):
+                if content := await replica.archive.try_read_blob(key):
+                    return msgspec.json.decode(content, type=Catalog)
+            raise
+
+    async def _create_index(
+        self, head: Head, catalog: Catalog, entries: dict[str, Entry]
+    ) -> BackupIndex:
         node = self._node
         revision = max((entry.revision for entry in entries.values()), default=0)
         index = BackupIndex(
             fleet_id=node.config.fleet.fleet_id,
             model=node.config.fleet.model,
             head=head,
-            catalog=await node.replica.archive.read_catalog(head),
+            catalog=catalog,
             generations={
                 key: int(entry.value)
                 for key, entry in entries.items()
@@ -109,6 +124,7 @@ class MaintenanceRoutes:
             },
             fleet_revision=(node.config.restored_version, revision),
             created_at_s=time.time(),
+            keys=self._keys,
         )
         last_reports = encode_last_reports(node.monitor, msgspec.json.encode(index))
         return msgspec.structs.replace(index, last_reports=last_reports)

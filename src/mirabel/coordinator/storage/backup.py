@@ -32,6 +32,7 @@ from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import VariantTable
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.manifest import Manifest
+from mirabel.wire.operator import DeployedKeys
 
 logger = logging.getLogger(__name__)
 
@@ -55,14 +56,18 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     join_tokens: dict[str, StoredToken] = {}  # noqa: RUF012 (by metadata key)
     fleet_revision: FleetRevision = (0, 0)  # of `generations` and `boxes`
     last_reports: bytes = b""  # the content of a replica's file of that name
+    keys: DeployedKeys = DeployedKeys((), ())  # of the replica that made it
     lost_files: tuple[str, ...] = ()  # no replica had them, so `catalog` omits them
+    lost_version: int = 0  # the current one, if `head` has an earlier one since no replica had it
     restored_at: str | None = (
         None  # as `Manifest.decided_at`; only in the copy that `restore` makes
     )
 
     @property
     def highest_number(self) -> int:
-        return max(self.head.sequence, self.head.round, self.head.current.version)
+        return max(
+            self.head.sequence, self.head.round, self.head.current.version, self.lost_version
+        )
 
 
 class UnconfirmedIndex(Message, frozen=True):
