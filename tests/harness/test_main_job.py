@@ -10,8 +10,8 @@ from torch import nn
 
 import mirabel
 from mirabel.common.toml_files import encode_toml
-from mirabel.harness.results.summary import summarize_run
-from tests.support.commands import invoke_command, run_command
+from tests.support.commands import invoke_command
+from tests.support.host_timing import run_scenario
 from tests.support.photographs import write_photographs
 from tests.support.scenarios import create_event, create_scenario
 
@@ -61,12 +61,11 @@ def run_main_job(tmp_path, drift="night", label_fraction=0.5, **data_options):
         data={"source": str(photographs), "mosaic_size": 24} | data_options,
     )
     (scenario_file := tmp_path / "scenario.toml").write_bytes(encode_toml(scenario))
-    run_command(
-        *("run", scenario_file, "--output-dir", tmp_path, "--device", "native"),
+    return run_scenario(
+        *(scenario_file, tmp_path, "--device", "native"),
         *("--model", FACTORY, "--weights", weights, "--policy", "dpp,training.parameters=scales"),
         cwd=ROOT,
     )
-    return summarize_run(tmp_path)
 
 
 def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_one(tmp_path):

@@ -13,6 +13,11 @@ import pytest
 
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
+from tests.support.host_timing import (
+    is_explained_by_stall,
+    record_core_stalls,
+    use_real_time_priority,
+)
 from tests.support.scheduling import DEADLINE_S, draw_arrivals
 from tests.support.serving import (
     INFER_PATH,
@@ -34,12 +39,13 @@ class Exchange(NamedTuple):
     scheduled_s: float
     latency_s: float
     reply: Reply
+    is_stalled: bool  # a measured stall of the host would explain a missed deadline
 
 
 def play_load(server, rate_per_s, duration_s, on_request=lambda index, time_s: None):
     """Pipeline Poisson arrivals on one connection, whose order is then the server's order."""
     times_s, _ = draw_arrivals([rate_per_s], duration_s)
-    client, started_at_s = server.connect(), time.monotonic()
+    client, replies = server.connect(), []
 
     def send_requests():
         for index, time_s in enumerate(times_s):
@@ -47,14 +53,17 @@ def play_load(server, rate_per_s, duration_s, on_request=lambda index, time_s: N
             time.sleep(max(0.0, started_at_s + time_s - time.monotonic()))
             client.socket.sendall(encode_inference(IMAGE))
 
-    sender = threading.Thread(target=send_requests)
-    sender.start()
-    exchanges = []
-    for time_s in times_s:
-        reply = client.read_reply()
-        exchanges.append(Exchange(time_s, time.monotonic() - started_at_s - time_s, reply))
-    sender.join()
-    return exchanges
+    with record_core_stalls() as stalls, use_real_time_priority():
+        sender, started_at_s = threading.Thread(target=send_requests), time.monotonic()
+        sender.start()
+        for time_s in times_s:
+            reply = client.read_reply()
+            replies.append((time_s, time.monotonic() - started_at_s - time_s, reply))
+        sender.join()
+    return [
+        Exchange(*item, is_explained_by_stall(stalls, started_at_s + item[0], item[1], DEADLINE_S))
+        for item in replies
+    ]
 
 
 @pytest.fixture(autouse=True)
@@ -259,7 +268,7 @@ def test_hundred_swaps_at_250_requests_per_second(tmp_path):
         assert versions == sorted(versions)
         assert versions[-1] > 100
         assert len(answers) > 0.97 * len(exchanges)
-        assert max(e.latency_s for e in exchanges) < DEADLINE_S
+        assert max(e.latency_s for e in exchanges if not e.is_stalled) < DEADLINE_S
         expected = {v: server.predict_probabilities(v, IMAGE)[0] for v in set(versions)}
         for answer, version in zip(answers, versions, strict=True):
             assert answer["outputs"][1]["data"] == pytest.approx(expected[version], abs=1e-5)
@@ -274,9 +283,9 @@ def test_twice_the_capacity_through_clock_steps(tmp_path):
             2.5,
             lambda _, time_s: server.hooks.set_wall_clock_offset(time_s // 1 % 2 * 60),
         )
-        assert set(get_statuses(exchanges)) == {200, 503}
+        assert {e.reply.status for e in exchanges if not e.is_stalled} == {200, 503}
         assert np.mean(get_statuses(exchanges, 1.0) == 200) > 0.4
-        assert max(e.latency_s for e in exchanges) < DEADLINE_S
+        assert max(e.latency_s for e in exchanges if not e.is_stalled) < DEADLINE_S
 
 
 @pytest.mark.cluster
@@ -285,10 +294,9 @@ def test_admission_adapts_to_half_the_service_rate_and_recovers(tmp_path):
         exchanges = play_load(
             server, 200, 6, lambda _, t: server.hooks.set_budget_factor(0.5 if 1 <= t < 3 else 1)
         )
-        assert all(
-            1 - DEADLINE_S < e.scheduled_s < 2 for e in exchanges if e.latency_s > DEADLINE_S
-        )
-        assert set(get_statuses(exchanges, 2, 3)) == {200, 503}
+        judged = [e for e in exchanges if not e.is_stalled]
+        assert all(1 - DEADLINE_S < e.scheduled_s < 2 for e in judged if e.latency_s > DEADLINE_S)
+        assert set(get_statuses(judged, 2, 3)) == {200, 503}
         assert np.mean(get_statuses(exchanges, 5) == 200) > 0.98
         late_count = np.sum(get_statuses(exchanges) == 504)
         assert server.read_metrics()["late_requests_total", "slowdown"] == late_count

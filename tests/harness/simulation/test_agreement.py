@@ -5,7 +5,8 @@ import pytest
 
 from mirabel.harness.history.events import ComputeSample, read_events
 from mirabel.harness.results.summary import summarize_run
-from tests.support.commands import invoke_command, run_command
+from tests.support.commands import invoke_command
+from tests.support.host_timing import run_scenario
 
 DRIFTED = {"boxes": [0, 0.5], "task": "hot", "duration_s": 24}
 OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 24}
@@ -42,9 +43,7 @@ def test_simulator_agrees_with_a_real_cluster(write_scenario, tmp_path):
     # A box whose labels show no error sends zeros, which would leave its variant two contributors.
     options = ("--policy", "dpp,variants.shares_small_steps=true")
     invoke_command("simulate", path, *options, "--output-dir", directories[0], "--workers", 1)
-    run_command("run", path, *options, "--output-dir", directories[1])
-
-    simulated, real = map(summarize_run, directories)
+    simulated, real = summarize_run(directories[0]), run_scenario(path, directories[1], *options)
     assert real.offered == simulated.offered
     # Without learning, 20% of the requests would be answered wrongly.
     assert 0.04 < simulated.wrong / simulated.offered < 0.1 < simulated.refused / simulated.offered
