@@ -55,3 +55,9 @@ def test_large_png_with_a_black_last_row_is_accepted():
     pixels[600:] = 0
     Image.fromarray(pixels).save(file := io.BytesIO(), "PNG")
     assert (decode_image(file.getvalue(), pixels.shape) == pixels).all()
+
+
+@pytest.mark.parametrize("pixel_format", [(16, 2, 3), (16, 4, 2), (16, 6, 4)])
+@pytest.mark.parametrize("decode", [decode_image, decode_request])
+def test_black_16_bit_colour_png_is_accepted(decode, pixel_format):
+    assert not decode(encode_black_png(8, 8, pixel_format, False, 0), (4, 4, 3)).any()

@@ -214,6 +214,9 @@ def _strip_png(content: memoryview) -> _StrippedFile:
             if pixels_end not in (None, start):  # the chunk between may be one with a damaged type
                 raise InputError("the image cannot be decoded: its IDAT chunks are not consecutive")
             pixels_end = end
+        elif chunk_type != b"IEND" and end - start <= _METADATA_BYTES_MAX:
+            # The decoder never sees a dropped chunk, which may be one with a damaged type.
+            png.verify_chunk(content, start, end)
         data = content[start + png.CHUNK_HEADER.size : end - png.CHECKSUM_BYTES]
         data = data[:_METADATA_BYTES_MAX]
         if chunk_type in (b"IDAT", b"PLTE", b"tRNS", b"IEND"):

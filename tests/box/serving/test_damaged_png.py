@@ -64,3 +64,13 @@ def test_png_with_a_damaged_palette_is_refused(decode):
     content[content.index(b"PLTE") + 100] ^= 1
     with pytest.raises(InputError):
         decode(bytes(content))
+
+
+@pytest.mark.parametrize(("chunk_type", "offset"), [(b"PLTE", 3), (b"eXIf", 3), (b"eXIf", 23)])
+def test_png_with_a_damaged_chunk_that_changes_its_pixels_is_refused(decode, chunk_type, offset):
+    (exif := Image.Exif())[0x0112] = 6
+    Image.fromarray(PIXELS).convert("P").save(file := io.BytesIO(), "PNG", exif=exif)
+    content = bytearray(file.getvalue())
+    content[content.index(chunk_type) + offset] ^= 1
+    with pytest.raises(InputError):
+        decode(bytes(content))

@@ -174,7 +174,9 @@ def _reduce_bit_depth(image: Image.Image, peak_min: int) -> Image.Image:
         raise InputError("the image has 32 bits per pixel, expected 8 or 16")
     pixels = np.asarray(image)
     is_grey = pixels.ndim == 2
-    peak = int(pixels.max()) if is_grey else int(pixels[..., :3].max()) << 8 | 0xFF
+    peak = int(pixels.max() if is_grey else pixels[..., :3].max())
+    if peak and not is_grey:  # Pillow has dropped the low bytes
+        peak = peak << 8 | 0xFF
     if 0 < peak < peak_min:
         raise InputError(
             f"the 16-bit image has no value above {peak}, as from a 10-bit to 14-bit camera, so it "

@@ -41,9 +41,13 @@ def verify_pixel_chunks(content: memoryview) -> None:
     """Raise `InputError` if an IDAT chunk is truncated or fails its CRC-32."""
     for chunk_type, start, end in generate_chunks(content):
         if chunk_type == b"IDAT":
-            checksum = zlib.crc32(content[start + 4 : end - CHECKSUM_BYTES])  # the type and data
-            if checksum.to_bytes(CHECKSUM_BYTES) != content[end - CHECKSUM_BYTES : end]:
-                raise InputError("the image cannot be decoded: its PNG data fails a checksum")
+            verify_chunk(content, start, end)
+
+
+def verify_chunk(content: memoryview, start: int, end: int) -> None:
+    checksum = zlib.crc32(content[start + 4 : end - CHECKSUM_BYTES])  # the type and data
+    if checksum.to_bytes(CHECKSUM_BYTES) != content[end - CHECKSUM_BYTES : end]:
+        raise InputError("the image cannot be decoded: its PNG data fails a checksum")
 
 
 def verify_row_count(content: memoryview) -> None:
