@@ -169,3 +169,52 @@ def test_archive_with_boxes_in_pixels_is_refused(tmp_path):
     np.savez(tmp_path / "a.npz", images=np.zeros((2, 8, 8), np.uint8), boxes_hazards=boxes)
     with pytest.raises(InputError, match=r"boxes_hazards\[1, 0\].*from 0 to 1"):
         read_dataset(tmp_path / "a.npz")
+
+
+MASK = {"iscrowd": 1, "segmentation": {"counts": [10, 20], "size": [40, 80]}}
+
+
+@pytest.mark.parametrize(
+    ("attributes", "object_count", "expected_score"),
+    [
+        ({"occluded": False}, 3, 1),  # CVAT
+        (None, 0, 1),
+        (None, 3, 0),  # COCO itself
+        ({"occluded": False, "is_crowd": True}, 0, 0),
+    ],
+)
+def test_mask_is_an_object_unless_it_is_a_crowd_among_objects(
+    tmp_path, document, attributes, object_count, expected_score
+):
+    person = document["annotations"][0]
+    document["annotations"] = [person | MASK | {"attributes": attributes}]
+    document["annotations"] += [person | {"image_id": 3, "iscrowd": 0}] * object_count
+    _, data = read_dataset(write_export(tmp_path / "coco.json", document), OPTIONS)
+    assert data.labels[0][0] == create_label((0, 10, 40, 30, 1, expected_score), size=SIZE)
+
+
+@pytest.mark.parametrize(
+    ("name", "info"), [("result.json", None), ("renamed.json", {"contributor": "Label Studio"})]
+)
+def test_label_studio_lists_the_stored_size_of_a_turned_image(tmp_path, document, name, info):
+    document["images"][0] |= {"width": 40, "height": 80}
+    path, exif = write_export(tmp_path / name, document | {"info": info}), Image.Exif()
+    exif[0x0112] = 6
+    Image.new("RGB", (40, 80)).save(tmp_path / "a.jpg", exif=exif)
+    check_dataset(path)
+
+
+def test_image_with_two_annotations_that_agree_has_the_last(tmp_path, document):
+    document["images"].insert(0, document["images"][0] | {"id": 1})
+    document["annotations"].append({"image_id": 1, "category_id": 90, "bbox": [59, 21, 20, 10]})
+    check_dataset(write_export(tmp_path / "result.json", document))
+
+
+@pytest.mark.parametrize("image_directory", ["export", "store"])
+def test_linked_file_has_its_images_beside_the_link_or_its_target(
+    tmp_path, document, image_directory
+):
+    target = write_export(tmp_path / "store/0a1b", document, tmp_path / image_directory)
+    (link := tmp_path / "export/coco.json").parent.mkdir(exist_ok=True)
+    link.symlink_to(target)
+    check_dataset(link)

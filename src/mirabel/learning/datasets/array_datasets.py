@@ -209,7 +209,9 @@ def _convert_task(
     elif kind == "detection":
         class_count_max = len(class_names) or DETECTION_CLASS_COUNT_MAX
         labels = decode_box_array(key, array, row_count, class_count_max)
-        class_count = len(class_names) or int(list_classes(labels).max(initial=0)) + 1
+        class_count = (
+            len(class_names) or int(list_classes(labels, includes_crowds=True).max(initial=0)) + 1
+        )
     else:
         label_max = (len(class_names) or CLASS_COUNT_MAX) - 1
         labels = _convert_integers(key, _decode_one_hot(array), row_count, label_max)

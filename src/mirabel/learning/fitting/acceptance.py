@@ -19,6 +19,7 @@ from mirabel.learning.model.quality import (
     assess_model,
     count_changed_answers,
 )
+from mirabel.learning.model.spec import TaskSpec
 
 _LISTED_COUNT_MAX = 8
 _COMPARED_ROW_COUNT_MAX = 256
@@ -122,14 +123,24 @@ def find_data_defects(inputs: ModelInputs) -> Iterator[str]:
         values = np.unique(labels[labels >= 0])
         if len(values) == 1:
             yield f"every label of {task.name} is the same (-1 means that a row has no label)"
+        if task.kind == "detection":
+            crowded = np.setdiff1d(list_classes(values, includes_crowds=True), list_classes(values))
+            if len(crowded):
+                yield (
+                    f"{task.name} would never detect {_format_classes(task, crowded.tolist())}: "
+                    "every training box of that class is marked as a crowd"
+                )
         if index >= len(previous_tasks) or task.kind == "count":
             continue
         learned = set(range(previous_tasks[index].class_count))
         learned -= set(inputs.untrained_classes.get(task.name, ()))
         if missing := sorted(learned.intersection(untrained_classes.get(task.name, ()))):
-            del missing[_LISTED_COUNT_MAX:]
-            names = [task.class_names[item] if task.class_names else item for item in missing]
             yield (
                 f"the head of {task.name} is fitted again, and would forget classes: there is no "
-                f"training row for {', '.join(map(repr, names))}"
+                f"training row for {_format_classes(task, missing)}"
             )
+
+
+def _format_classes(task: TaskSpec, indices: list[int]) -> str:
+    names = (task.class_names[index] if task.class_names else index for index in indices)
+    return ", ".join([*map(repr, names)][:_LISTED_COUNT_MAX])

@@ -1,5 +1,6 @@
 """Make a model file and the gate's data from a user's dataset and weights."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -97,11 +98,15 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
     checkpoint = read_checkpoint(sources.weights_file) if sources.weights_file else None
     spec, data = _read_spec_and_data(sources, checkpoint)
     model = load_model(msgspec.structs.replace(spec, factory=sources.factory or spec.factory))
+    stale_names: list[str] = []
+    if checkpoint and checkpoint.description:
+        model, checkpoint, stale_names = _resize_feature_map(model, checkpoint, data)
     backbone_weights, unused_names = (
         import_backbone(model, checkpoint) if checkpoint else (None, [])
     )
     previous = _import_previous(model, checkpoint, backbone_weights or {}) if checkpoint else None
     heads = _select_kept_heads(model, *previous) if previous else {}
+    heads = {name: head for name, head in heads.items() if name not in stale_names}
     if sources.refits_heads and data is not None:
         for index, name in enumerate(model.spec.task_names):
             if len(data.get_labelled_rows(index)) and _is_selected(name, sources.dataset_options):
@@ -257,6 +262,33 @@ def _read_spec_and_data(
         ), None
     except ValueError as error:
         raise InputError(str(error)) from None
+
+
+def _resize_feature_map(
+    model: Model, checkpoint: Checkpoint, data: LabelledData | None
+) -> tuple[Model, Checkpoint, list[str]]:
+    """Give both the feature map of `model`'s input. Also return the tasks whose heads lose theirs.
+
+    A detection head predicts sizes in cells, so it must be fitted again for another grid.
+    """
+    description, stored = checkpoint.description, model.spec.feature_map
+    if not (description and stored) or (actual := model.measure_feature_map()) in (stored, None):
+        return model, checkpoint, []
+    stale_names = [task.name for task in description.tasks if task.feature_map]
+    for name in stale_names:
+        if data is None or not len(data.get_labelled_rows(model.spec.task_names.index(name))):
+            raise InputError(
+                f"{checkpoint.path}: task {name} was fitted for another --image-size than "
+                f"{list(model.spec.input_shape)}; fit its head again with a --dataset of its boxes"
+            )
+
+    def replace_maps(tasks: tuple[TaskSpec, ...]) -> tuple[TaskSpec, ...]:
+        resize = functools.partial(msgspec.structs.replace, feature_map=actual)
+        return tuple(resize(task) if task.feature_map else task for task in tasks)
+
+    description = description._replace(tasks=replace_maps(description.tasks))
+    model = load_model(msgspec.structs.replace(model.spec, tasks=replace_maps(model.spec.tasks)))
+    return model, replace(checkpoint, description=description), stale_names
 
 
 def _is_selected(task_name: str, options: DatasetOptions) -> bool:

@@ -104,8 +104,8 @@ class CertifiableBackbone(PreparableBackbone, Protocol):
 class SpatialBackbone(Backbone, Protocol):
     """A backbone that a detection task can use. Each `feature_map` is a `spec.FeatureMap`."""
 
-    def find_feature_map(self) -> Any:
-        """Return the `feature_map` for a new detection task, or `None` if none is suitable."""
+    def find_feature_map(self, module_name: str | None = None) -> Any:
+        """Return that submodule's `feature_map`, or one for a new task; `None` if none suits."""
 
     def append_feature_map(self, feature_map: Any) -> Backbone:
         """Return a backbone with the same tensors, whose features end with the map's cells."""

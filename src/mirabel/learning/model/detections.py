@@ -133,9 +133,10 @@ def map_classes(labels: Array, indices: Array) -> Array:
     return mapped
 
 
-def list_classes(labels: Array) -> Array:
+def list_classes(labels: Array, includes_crowds: bool = False) -> Array:
     """Return the class of every box of `labels`."""
-    parts = (decode_boxes(label).classes for label in labels[labels > 0])
+    all_boxes = map(decode_boxes, labels[labels > 0])
+    parts = (boxes.classes[(boxes.scores > 0) | includes_crowds] for boxes in all_boxes)
     return np.concatenate([np.zeros(0, np.int64), *parts])
 
 

@@ -29,7 +29,7 @@ from mirabel.learning.model.heads import TaskHeads, create_slices
 from mirabel.learning.model.model_files import InvalidModelError as InvalidModelError
 from mirabel.learning.model.model_files import TensorType
 from mirabel.learning.model.scales import Anchoring
-from mirabel.learning.model.spec import ModelSpec, TaskSpec, find_task_conflict
+from mirabel.learning.model.spec import FeatureMap, ModelSpec, TaskSpec, find_task_conflict
 
 # More threads than this gain little on a batch of a few frames.
 RUNTIME_THREAD_COUNT_MAX = 8
@@ -111,6 +111,18 @@ class Model(TaskHeads):
         replace = functools.partial(msgspec.structs.replace, feature_map=feature_map)
         tasks = (replace(task) if task.kind == "detection" else task for task in self.spec.tasks)
         return self.replace_tasks(tuple(tasks))
+
+    def measure_feature_map(self) -> FeatureMap | None:
+        """Return `spec.feature_map` with the shape that the backbone gives it for this input."""
+        if (stored := self.spec.feature_map) is None:
+            return None
+        actual: FeatureMap | None = self._get_spatial_backbone().find_feature_map(stored.module)
+        if actual is None:
+            raise InputError(
+                f"model {self.spec.factory!r}: the submodule {stored.module[:80]!r} returns no "
+                f"feature map for inputs of {list(self.spec.input_shape)}"
+            )
+        return actual
 
     @functools.cached_property
     def feature_count(self) -> int:
@@ -240,6 +252,15 @@ class Model(TaskHeads):
             name: vector[self.parameter_slices[name]].reshape(shape)
             for name, shape in self.parameter_shapes.items()
         }
+
+    def view_head(self, vector: FloatArray, task_index: int) -> list[FloatArray]:
+        """Return the parameters of `vector` that only that task's labels train, as views."""
+        names, columns = (HEAD_WEIGHT, HEAD_BIAS), self.head_slices[task_index]
+        slices, shapes = self.parameter_slices, self.parameter_shapes
+        views = [vector[slices[name]].reshape(shapes[name])[..., columns] for name in names]
+        if head := self.detectors.get(task_index):
+            views.append(vector[slices[head.output_name]])
+        return views
 
     def replace_parameters(self, weights: Weights, vector: FloatArray) -> Weights:
         """Return the buffers of `weights` with views of `vector` as the parameters."""

@@ -138,12 +138,12 @@ class TorchBackbone:
             append_feature_map(module, self._appended_map)
         return module
 
-    def find_feature_map(self) -> FeatureMap | None:
+    def find_feature_map(self, module_name: str | None = None) -> FeatureMap | None:
         inputs = torch.ones(1, *self._spec.input_shape)
         if inputs.ndim < 3:
             return None
         module = self.create_module(self.initialize_weights(0))
-        return find_feature_map(module, inputs, self._map_module_name)
+        return find_feature_map(module, inputs, module_name or self._map_module_name)
 
     def append_feature_map(self, feature_map: FeatureMap) -> "TorchBackbone":
         """The copy runs no module here, since a serving box makes it for a published model."""
