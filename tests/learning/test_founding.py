@@ -1,11 +1,17 @@
 """The close groups founders by their signatures."""
 
 import pytest
+from msgspec.structs import replace
 
-from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary, replace_record
+from mirabel.learning.exchange.updates import (
+    TrainingRecord,
+    UpdateSummary,
+    inspect_update,
+    replace_record,
+)
 from mirabel.learning.exchange.variants import GateReference, VariantTable
 from mirabel.learning.variants.lifecycle import RoundUpdates, route_updates
-from tests.learning.test_closing import CLOSER, create_base, create_updates
+from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates
 from tests.support.learning import advance_version, close_round, create_pointer
 from tests.support.selection import DAY, FOG, NIGHT, REFERENCE, create_signature
 
@@ -167,3 +173,26 @@ def test_fifth_variant_evicts_none_and_is_hidden_from_boxes_of_0_4_0():
     assert len(result.counted) == 3
     base = base._replace(serving_counts={1: 9, 2: 9, 4: 9})  # they can download an unused one
     assert close_round(CLOSER, base, create_updates("old", 3, score=20)).models.keys() == {3}
+
+
+@pytest.mark.parametrize(
+    ("serving_counts", "old_count", "expected"),
+    [
+        ({1: 9, 2: 9, 4: 9}, 3, {3}),
+        ({1: 2, 2: 1, 3: 2, 4: 2}, 3, {2}),
+        (dict.fromkeys(range(1, 5), 9), 3, set()),
+        (dict.fromkeys(range(1, 5), 9), 1, {5}),
+        (dict.fromkeys(range(1, 5), 1), 0, {5}),
+    ],
+)
+def test_boxes_of_0_4_0_found_only_variants_that_they_can_serve(
+    serving_counts, old_count, expected
+):
+    summaries = {
+        box_id: replace(inspect_update(MODEL, payload), keeps_labels=index >= old_count)
+        for index, (box_id, payload) in enumerate(create_updates("box", 3, score=20).items())
+    }
+    updates = RoundUpdates(summaries, {*summaries}, serving_counts=serving_counts)
+    routes, rejected, _ = route_updates(create_base({}, {}, {}, {}).table, 10, updates, True)
+    assert routes.keys() == expected
+    assert {*rejected.values()} == (set() if expected else {"no_free_variant"})
