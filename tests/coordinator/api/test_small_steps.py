@@ -306,6 +306,18 @@ async def test_later_box_gets_no_file_from_before_the_last_small_step(replica, i
     assert await list_statuses(replica, "a", await list_digests()) == [200, 404] + [200] * 6
 
 
+@pytest.mark.parametrize("step_count", [0, 10])
+async def test_zero_update_does_not_make_a_step_of_two_boxes_public(replica, step_count):
+    record = TrainingRecord((100, 100), (0, 0), (0.5, 0.5), step_count)
+    zeros = np.zeros(replica.model.parameter_count, np.float32)
+    payloads = {key: replica.create_upload(key, seed=ord(key)).payload for key in "ab"}
+    payloads["c"] = encode_update(replica.model, record, zeros)
+    manifest = await commit_updates(replica, payloads)
+    assert all(item.weight > 0 for item in manifest.updates)
+    await run_command(replica, "small-steps", "off")
+    assert await list_statuses(replica, "d", [manifest.model_digest]) == [200, 404]
+
+
 @pytest.mark.parametrize("is_upgraded", [False, True])
 async def test_rollback_that_reveals_a_small_step_to_a_later_box_needs_a_confirmation(
     replica, is_upgraded

@@ -57,6 +57,7 @@ _REMARKS = {
     "weight_capped": " It claimed far more weight than the other boxes, and was capped.",
     "norm_clipped": " It was far longer than the other updates, and was shortened.",
     "no_compute": " Serving left it no compute for a step, so the update is zero.",
+    "no_change": " Its labels had nothing to teach, so the update is zero.",
     "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
     "variant_exists": " Its drift already had a variant, in which its labels count next.",

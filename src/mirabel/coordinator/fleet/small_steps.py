@@ -14,6 +14,7 @@ from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.learning.aggregation.closing import ZERO_UPDATE_NOTES
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN
 from mirabel.learning.policy.settings import VariantSettings
 from mirabel.wire.manifest import Manifest
@@ -104,9 +105,8 @@ def _has_pruned_steps(catalog: Catalog, version: int) -> bool:
 
 
 def _lists_small_step(manifest: Manifest) -> bool:
-    counts = Counter(
-        item.variant for item in manifest.updates if item.weight > 0 and item.note != "isolated"
-    )
+    notes = ("isolated", *ZERO_UPDATE_NOTES)
+    counts = Counter(x.variant for x in manifest.updates if x.weight > 0 and x.note not in notes)
     return any(count < PUBLIC_CONTRIBUTOR_COUNT_MIN for count in counts.values())
 
 

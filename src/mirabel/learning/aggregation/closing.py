@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
 from mirabel.learning.aggregation.gate import ValidationGate, Verdict
+from mirabel.learning.aggregation.head_privacy import list_exposed_heads
 from mirabel.learning.aggregation.head_refitting import compute_head_corrections
 from mirabel.learning.aggregation.influence import (
     assign_shards,
@@ -58,6 +59,7 @@ logger = logging.getLogger(__name__)
 # Six models run on the probes, each unoptimised and on one thread, and so a few times as slowly.
 _PROBE_PASS_FRACTION = 1 / 50
 _REFIT_PASS_COUNT_MIN = 0.25  # more rows gain less than the pass that finds a variant harmless
+ZERO_UPDATE_NOTES = ("no_compute", "no_change")  # such an update has a weight, but hides no other
 
 
 class BaseVersion(NamedTuple):
@@ -87,6 +89,7 @@ class TargetPlan(Message, frozen=True):
     shards: tuple[tuple[str, ...], ...] = ()  # of the boxes of a shared variant
     squared_norm_max: float | None = None  # as in `Weighting`
     sources: dict[str, int] = {}  # noqa: RUF012 (by box: its private variant, if not `parent`)
+    frozen_tasks: tuple[int, ...] = ()  # too few boxes trained their heads for a public step
 
 
 class RoundPlan(Message, frozen=True):
@@ -259,6 +262,9 @@ class RoundCloser:
         )
         step_count = sum(coefficients[key] > 0 and _has_step(summaries[key]) for key in summaries)
         shards = assign_shards(ranked_ids) if route.entry and step_count > 1 else ()
+        is_isolated = route.entry is not None and route.entry.private_box_ids is not None
+        shares_small_steps = self._policy.variants.resolve_small_steps(base.shares_small_steps)
+        is_unrestricted = is_isolated or shares_small_steps
         plan.targets[variant] = TargetPlan(
             route.parent,
             coefficients,
@@ -272,12 +278,15 @@ class RoundCloser:
                 for key, item in summaries.items()
                 if item.record.variant != route.parent
             },
+            frozen_tasks=() if is_unrestricted else list_exposed_heads(summaries, coefficients),
         )
-        is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
         for box_id, weight, note in zip(summaries, weighting.weights.tolist(), notes, strict=True):
-            task_weights = summaries[box_id].record.task_weights
-            plan.counted[box_id] = Contribution(variant, weight, note, task_weights)
+            record = summaries[box_id].record
+            is_zero = record.step_count and not (is_isolated or _has_step(summaries[box_id]))
+            plan.counted[box_id] = Contribution(
+                variant, weight, "no_change" if is_zero else note, record.task_weights
+            )
 
     def _add_shards(
         self,
@@ -305,7 +314,8 @@ class RoundCloser:
         scales = (factors / (factors @ weights)).tolist()
         for box_ids, factor, scale in zip(target.shards, factors, scales, strict=True):
             for key in box_ids:
-                note = "influence_capped" if factor < NOTED_FACTOR_MAX else counted[key].note
+                is_capped = factor < NOTED_FACTOR_MAX and counted[key].note not in ZERO_UPDATE_NOTES
+                note = "influence_capped" if is_capped else counted[key].note
                 counted[key] = replace(counted[key], weight=counted[key].weight * scale, note=note)
         total = functools.reduce(np.add, map(np.multiply, sums, scales))
         return total, sum(map(np.multiply, offsets, scales), 0.0)
@@ -340,6 +350,9 @@ class RoundCloser:
         refit_pass_count = pass_count_max - measures_harm
         for step in propose_steps(model, policy, total, target.effective_count):
             step = step + offset
+            for task in target.frozen_tasks:
+                for view in model.view_head(step, task):
+                    view[...] = 0
             # Scales fit one camera's statistics, and no head can repair that for another camera.
             # A private variant with no step keeps its boxes, so it must not change.
             entry = target.entry

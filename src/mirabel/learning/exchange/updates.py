@@ -81,6 +81,7 @@ class UpdateSummary(Message, frozen=True, array_like=True):
     sketch: bytes = b""  # only of a novel update, or a variant's
     statistics_norm: float = 0.0  # of an anchored model's running statistics, which `norm` omits
     keeps_labels: bool = True  # its box does if it is rejected, unless that runs release 0.4.0
+    head_norms: tuple[float, ...] = ()  # by task; a node of release 0.5.0 measures none
 
 
 class _Header(Message, frozen=True, array_like=True):
@@ -150,7 +151,10 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
     has_drift = record.is_novel or (record.variant != STABLE and not model.trains_scales)
     sketch = encode_sketch(delta[find_input_layer(model)]) if has_drift else b""
     keeps_labels = _count_record_fields(payload) > _FIELD_COUNT_OF_0_4_0
-    return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm, keeps_labels)
+    heads = (model.view_head(delta, task) for task in range(model.task_count))
+    head_norms = tuple(math.hypot(*map(np.linalg.norm, views)) for views in heads)
+    norm = math.sqrt(squared_norm)
+    return UpdateSummary(record, norm, sketch, statistics_norm, keeps_labels, head_norms)
 
 
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
