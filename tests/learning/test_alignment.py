@@ -76,8 +76,10 @@ def test_alarm_without_a_drift_to_learn_gives_no_update(case):
 
 @pytest.mark.parametrize(("gain", "expected"), [(0.0, 0.0), (0.03, 0.4), (0.08, 0.8), (0.3, 1.0)])
 def test_estimate_is_shortened_if_it_raises_the_confidence_only_a_little(gain, expected):
-    aligner, confidences = alignment.Aligner(anchor_version_1()[0]), np.full(32, 0.5)
-    aligner._answers = [alignment._Answers(None, confidences + item) for item in (0, gain)]
+    (model, weights), confidences = anchor_version_1(), np.full(32, 0.5)
+    aligner, labels = alignment.Aligner(model), np.arange(32) % [[4], [2]]
+    aligner.start_round(weights, True)
+    aligner._answers = [alignment._Answers(labels, confidences + item) for item in (0, gain)]
     aligner._finish_batch(np.ones((2, 1)))
     assert (aligner.estimate.changes if aligner.estimate else 0.0) == pytest.approx(expected)
 

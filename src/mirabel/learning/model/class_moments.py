@@ -32,12 +32,12 @@ def encode_categories(tasks: Sequence[TaskSpec], labels: Array) -> FloatArray:
 
     A row without a label for a task gets the mean of the other rows.
     """
-    return np.concatenate([*_list_indicators(tasks, labels)], axis=1, dtype=np.float32)
+    return np.concatenate([*list_indicators(tasks, labels)], axis=1, dtype=np.float32)
 
 
 def estimate_mix(tasks: Sequence[TaskSpec], answers: Array, gate_labels: Array) -> FloatArray:
     """Return each category's share among the true labels. The arrays are `[tasks, rows]`."""
-    pairs = zip(_list_indicators(tasks, answers), _list_indicators(tasks, gate_labels), strict=True)
+    pairs = zip(list_indicators(tasks, answers), list_indicators(tasks, gate_labels), strict=True)
     shares = [
         np.maximum(own.mean(axis=0) - _WRONG_ANSWER_SHARE * gate.mean(axis=0), 0)
         for own, gate in pairs
@@ -62,7 +62,7 @@ def predict_moments(tensor: Array, mix: FloatArray) -> FloatArray:
     return moments
 
 
-def _list_indicators(tasks: Sequence[TaskSpec], all_labels: Array) -> Iterator[Array]:
+def list_indicators(tasks: Sequence[TaskSpec], all_labels: Array) -> Iterator[Array]:
     """Yield `[rows, categories]` for each set of categories that exclude each other."""
     for task, labels in zip(tasks, all_labels, strict=True):
         if task.kind == "count":

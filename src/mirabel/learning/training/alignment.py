@@ -19,6 +19,7 @@ from mirabel.learning.model.class_moments import count_aligned_layers, estimate_
 from mirabel.learning.model.detections import narrow_labels
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.model.model_files import BASE_DIGEST
+from mirabel.learning.training.crowds import may_lose_answers
 from mirabel.learning.training.distinct_frames import DistinctFrames
 from mirabel.learning.training.scale_gradients import create_scaled_network
 
@@ -73,6 +74,7 @@ class Aligner:
         self._answers: list[_Answers] = []  # of that batch's passes so far
         self._changes = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
         self._confidence_gains = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
+        self._labels = deque[Array](maxlen=_WINDOW_BATCH_COUNT)  # of the first and the last pass
         self._round_batch_count = 0
         self.estimate: Estimate | None = None  # `None` if it has nothing to upload
 
@@ -152,14 +154,21 @@ class Aligner:
 
     def _finish_batch(self, changes: FloatArray) -> None:
         gains = self._answers[-1].confidences - self._answers[0].confidences
+        labels = np.stack([self._answers[0].labels, self._answers[-1].labels])
         self._batch, self._answers = None, []
         self._round_batch_count += 1
         if not (np.isfinite(gains).all() and np.isfinite(changes).all()):
             return
         self._changes.append(changes)
         self._confidence_gains.append(gains)
+        self._labels.append(labels)
         gains, self.estimate = np.concatenate(self._confidence_gains), None
         gain, error = float(gains.mean()), gains.std() / math.sqrt(len(gains))
+        before, after = np.concatenate(self._labels, axis=2)
+        if may_lose_answers(
+            self._model.spec.tasks, before, after, self._stable[scales.ANCHOR_LABELS]
+        ):
+            gain = 0.0
         fraction = min(max(gain / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
         if gain - error <= _CONFIDENCE_GAIN_MIN:
             if not self._has_aligned_base or len(self._changes) < _DECIDING_BATCH_COUNT:

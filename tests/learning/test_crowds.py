@@ -1,0 +1,48 @@
+"""An alignment is not uploaded if it may lose the answers of a camera that sees few classes."""
+
+import numpy as np
+import pytest
+
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.training import alignment
+from mirabel.learning.training.crowds import may_lose_answers
+from tests.support.alignment import anchor_version_1
+
+MIXED = np.arange(120) % 10
+
+
+def create_answers(share, label=3):
+    return np.where(np.arange(len(MIXED)) < share * len(MIXED), label, MIXED)
+
+
+@pytest.mark.parametrize(
+    ("stable", "aligned", "expected"),
+    [
+        pytest.param(create_answers(0.65), create_answers(0.4), True, id="crowd_loses"),
+        pytest.param(create_answers(1), create_answers(0.95), True, id="crowd_loses_a_little"),
+        pytest.param(create_answers(0.5), create_answers(0.8), False, id="crowd_gains"),
+        pytest.param(create_answers(1), create_answers(1), False, id="crowd_is_kept"),
+        pytest.param(create_answers(1), MIXED, False, id="severe_drift_is_undone"),
+        pytest.param(create_answers(1), create_answers(0.25), False, id="it_is_partly_undone"),
+        pytest.param(create_answers(0.5), create_answers(0.95, 7), True, id="alignment_collapses"),
+    ],
+)
+@pytest.mark.parametrize("task", [TaskSpec("task", 10), TaskSpec("task", 10, kind="multi_label")])
+def test_step_must_keep_the_classes_that_dominate_its_answers(task, stable, aligned, expected):
+    arrays = [item[None] for item in (stable, aligned, MIXED)]
+    if task.kind == "multi_label":
+        arrays = [1 << item for item in arrays]
+    assert may_lose_answers([task], *arrays) == expected
+
+
+@pytest.mark.parametrize(("kept_count", "has_estimate"), [(32, True), (26, False), (8, True)])
+def test_higher_confidence_does_not_excuse_the_loss_of_a_crowd(kept_count, has_estimate):
+    model, weights = anchor_version_1()
+    aligner, rows = alignment.Aligner(model), np.arange(32)
+    aligner.start_round(weights, True)
+    aligner._answers = [
+        alignment._Answers(np.stack([textures, rows % 2]), np.full(32, confidence))
+        for textures, confidence in ((0 * rows, 0.5), ((rows % 3 + 1) * (rows >= kept_count), 0.8))
+    ]
+    aligner._finish_batch(np.ones((2, 1)))
+    assert (aligner.estimate is not None) == has_estimate
