@@ -343,6 +343,7 @@ class RoundMachine:
             self._get_stop_time_s(),
             self.job_used_labels,
             self._get_turn(),
+            self._models.pointer.class_mix if self._models.pointer else (),
         )
 
     def begin_turn_review(self, job: TrainingJob, now_s: float) -> bool:

@@ -89,6 +89,7 @@ class TrainerCore:
         if self._learner is not None and self._model is not None:
             self._learner.set_guidance(resize_guidance(job.guidance, self._model.task_count))
             self._learner.set_focus(job.focus)
+            self._learner.set_class_mix(job.class_mix)
         if self._turn is not None and job.turn is None:
             self._replace_turn(None)
         self.job = job
@@ -116,6 +117,7 @@ class TrainerCore:
                 learner = self._create_learner(model)
                 learner.start_round(weights, base.version, base.variant, job.used_labels)
                 learner.set_guidance(resize_guidance(job.guidance, model.task_count))
+                learner.set_class_mix(job.class_mix)
                 learner.track_labels(self._learner.unused_positions)
                 learner.set_unread_ranges(unread)
                 learner.load_turn(turn, read_log, now_s)

@@ -30,6 +30,7 @@ class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
     used_labels: UsedLabels = UsedLabels()  # by the counted updates
     turn: tuple[LabelTurn, ModelFile] | None = None  # with its base; it replaces `base`'s training
+    class_mix: tuple[bytes, ...] = ()  # as in `ModelPointer`
 
     @property
     def training_base(self) -> ModelFile:

@@ -55,6 +55,7 @@ def create_box_pointer(
         further_variants=tuple(item for item in variants if item.variant > COMMON_VARIANT_COUNT),
         assigned_variant=canary or next(founded, None),
         error_rates=table.error_rates,
+        class_mix=table.class_mix,
         trains_scales=bool(table.gate_reference and table.gate_reference.trains_scales),
         input_reference=reference if lacks_reference else b"",
     )

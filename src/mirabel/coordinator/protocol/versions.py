@@ -34,7 +34,7 @@ class VersionReader:
             retained = list(self._details.items())[1 - CACHED_DETAILS_COUNT_MAX :]
             self._details = dict(retained) | {version.details: details}
         measured, stored = self._measured, details.table.gate_reference
-        is_complete = stored is not None and stored.input_reference is not None
+        is_complete = stored is not None and stored.class_mix is not None
         stored_digest = stored.data_digest if stored and is_complete else None
         if measured and measured[0] == version.model and measured[1].data_digest != stored_digest:
             return replace(details, table=replace(details.table, gate_reference=measured[1]))
@@ -70,7 +70,7 @@ class VersionReader:
         if (
             self._measured is None  # that also measures the gate's duration
             or reference is None
-            or reference.input_reference is None
+            or reference.class_mix is None
             or gate_data != self._measured_data
             # A rollback restores a reference that may describe earlier data.
             or self._measured[1].data_digest != reference.data_digest

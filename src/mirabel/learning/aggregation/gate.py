@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from mirabel.common.files import compute_digest
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.class_mix import encode_class_mix
 from mirabel.learning.model.detections import pack_labels
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
@@ -65,6 +66,8 @@ class ValidationGate:
             digest.update(array.tobytes())
         digest.update(pack_labels(self._labels.tolist()))
         self._data_digest = digest.hexdigest()
+        all_labels = [self._labels[self._task_indices == task] for task in range(model.task_count)]
+        self._class_mix = encode_class_mix(model.spec.tasks, all_labels)
 
     def create_reference(self, weights: Weights, old: GateReference | None = None) -> GateReference:
         """Return `old` if it describes this data, and otherwise start again from `weights`."""
@@ -81,7 +84,12 @@ class ValidationGate:
 
     def _describe_inputs(self, reference: GateReference) -> GateReference:
         inputs, trains_scales = self._input_reference, self._model.trains_scales
-        return replace(reference, input_reference=inputs, trains_scales=trains_scales)
+        return replace(
+            reference,
+            input_reference=inputs,
+            trains_scales=trains_scales,
+            class_mix=self._class_mix,
+        )
 
     def count_passes(self, duration_s: float) -> float:
         """Return how many passes fit in `duration_s`, or infinity before the first one."""

@@ -8,7 +8,7 @@ from mirabel.common.structs import Digest, Message
 
 STABLE = 0
 VARIANT_COUNT_MAX = 8
-# A box of 0.4.0 cannot serve a higher number, so only founders that send signatures get one.
+# A box of 0.4.0 cannot serve a higher number, so a group of such boxes never gets one.
 COMMON_VARIANT_COUNT = 4
 # A step reveals its contributors' images. If it has fewer than this, only they may download it.
 PUBLIC_CONTRIBUTOR_COUNT_MIN = 3
@@ -46,6 +46,7 @@ class ModelPointer(Message, frozen=True):
     trains_scales: bool = False  # as in `GateReference`
     # Those above `COMMON_VARIANT_COUNT`, in a box's pointer. A box of 0.4.0 ignores this key.
     further_variants: tuple[VariantPointer, ...] = ()
+    class_mix: tuple[bytes, ...] = ()  # as in `GateReference`
 
     @property
     def models(self) -> dict[int, VariantPointer]:
@@ -101,6 +102,8 @@ class GateReference(Message, frozen=True):
     # The gate's frames, as a `SignatureSpace`. Releases before 0.5.0 stored none.
     input_reference: bytes | None = None
     trains_scales: bool = False  # such a model can learn a drift before any label arrives
+    # Of the gate's labels; see `model.class_mix`. Releases before 0.6.0 stored none.
+    class_mix: tuple[bytes, ...] | None = None
 
 
 class VariantTable(Message, frozen=True):
@@ -115,6 +118,10 @@ class VariantTable(Message, frozen=True):
     @property
     def input_reference(self) -> bytes:
         return (self.gate_reference and self.gate_reference.input_reference) or b""
+
+    @property
+    def class_mix(self) -> tuple[bytes, ...]:
+        return (self.gate_reference and self.gate_reference.class_mix) or ()
 
     @property
     def error_rates(self) -> tuple[float | None, ...]:

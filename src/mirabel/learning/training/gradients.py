@@ -14,6 +14,7 @@ from mirabel.learning.model.backbone import (
     Weights,
 )
 from mirabel.learning.model.model import Model
+from mirabel.learning.training.class_prior import ClassPrior
 
 # A dense layer is updated in blocks, so that the temporary product stays in the cache.
 _BLOCK_BYTES = 120_000
@@ -43,11 +44,13 @@ def compute_gradients(
     weights: Weights,
     batch: Batch,
     update_buffers: bool = False,
+    prior: ClassPrior | None = None,
 ) -> BatchGradient:
     """Return the gradient of the batch's mean loss."""
     features, run_backward = model.backbone.run_forward(weights, batch.inputs, update_buffers)
     probabilities = model.classify_features(weights, features, batch.task_indices)
-    errors = model.compute_errors(probabilities, batch.labels, batch.task_indices)
+    arguments = (probabilities, batch.labels, batch.task_indices)
+    errors = (prior or ClassPrior(model)).compute_errors(model.compute_errors, *arguments)
     # A confident model's errors lead to subnormal products, which make a step 20 times slower.
     errors[np.abs(errors) < _ERROR_MIN] = 0
     errors /= len(errors)

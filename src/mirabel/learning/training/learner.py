@@ -9,11 +9,13 @@ import numpy as np
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.class_mix import ClassMix
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
 from mirabel.learning.training.alignment import Aligner, Estimate
+from mirabel.learning.training.class_prior import ClassPrior
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
 from mirabel.learning.training.optimizer import create_optimizer
@@ -115,6 +117,7 @@ class LocalLearner:
         self._uncharged_operations = OperationCounter()  # of the previous step
         self._store = ExampleStore(model, self._settings, self._uncharged_operations, seed)
         self._optimizer = create_optimizer(model, self._settings, self._uncharged_operations, seed)
+        self._prior = ClassPrior(model)
         self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
         self._task_priorities: Array = np.ones(model.task_count, np.float32)
         self._epoch_counts = np.full(model.task_count, self._settings.epoch_count_max)
@@ -173,8 +176,13 @@ class LocalLearner:
         time_s = now_s if time_s is None else time_s
         self.labels.add_labels(examples, positions, time_s)
         self.labels.mark_outliers(self._store.add_examples(examples, time_s, positions))
+        self._prior.count_labels(examples.task_indices)
         self._update_drifted_tasks(now_s)
         self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
+
+    def set_class_mix(self, mix: ClassMix) -> None:
+        """`mix` is that of the gate's data, which the steps preserve."""
+        self._prior.set_reference(mix)
 
     def earn_first_step(self) -> None:
         """Labels that are too few to earn a step get one."""
@@ -223,6 +231,7 @@ class LocalLearner:
         trajectory = Trajectory(model, base_weights, extrapolation)
         self._round = _Round(base_version, trajectory, np.zeros(model.task_count), labels.sequence)
         self._is_stable = is_stable
+        self._prior.start_round(base_weights)
         if self._aligner is not None:
             self._aligner.start_round(base_weights, is_stable)
         if labels:  # earlier steps on them are lost
@@ -237,6 +246,8 @@ class LocalLearner:
         """
         positions = self._store.discard_examples(task_index, before_s)
         self.labels.defer_labels(task_index, before_s, positions)
+        if len(positions):
+            self._prior.restart_mix(self._store.count_new_examples())
         if len(positions) and self._model.trains_scales and (state := self._round):
             # The running statistics describe the old conditions, and the learning rate has decayed.
             self._restart_steps(state)
@@ -296,7 +307,9 @@ class LocalLearner:
             return None
         frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
         has_new_drift = self._is_alarmed and (frame_count == 0 or self.is_founding)
-        if self._has_many_frames(now_s) or (aligner.has_labelled_base and not has_new_drift):
+        if aligner.has_labelled_base and not has_new_drift:
+            return None
+        if self._has_many_frames(now_s) and self._covers_classes(now_s):
             return None
         self._apply_estimate(state, aligner)  # of earlier rounds
         if (frames := aligner.plan_pass()) is None:
@@ -392,7 +405,7 @@ class LocalLearner:
             return compute_fit_fraction(sum(record.example_counts))
         if state.has_batch_statistics and not self._prefers_alignment():
             return math.sqrt(min(record.step_count / _WHOLE_UPDATE_STEP_COUNT, 1))
-        return 1.0
+        return 1.0 if self._model.trains_scales else self._prior.update_fraction
 
     def _is_step_due(self, state: _Round) -> bool:
         return self._sample_credit >= self._settings.batch_size or state.has_undrawn_labels
@@ -423,6 +436,8 @@ class LocalLearner:
         """Whether the labelled frames would give worse statistics than the base or alignment."""
         if state.has_batch_statistics:
             return False
+        if not self._covers_classes(now_s):
+            return True
         counts, wrong_counts = self.labels.count_by_task(len(self.labels))
         is_mostly_right = sum(wrong_counts) < _STATISTICS_ERROR_RATE_MIN * sum(counts)
         has_drift = self.is_late or self._drifted_cameras
@@ -430,6 +445,11 @@ class LocalLearner:
             return not self._has_many_frames(now_s)
         frame_count = self._store.count_frames(self._store.find_recent_slots(now_s))
         return frame_count < self._settings.scales.batch_size // 2
+
+    def _covers_classes(self, now_s: float) -> bool:
+        """The statistics of frames that lack classes would remove what tells the classes apart."""
+        store = self._store
+        return self._prior.covers_classes(*store.read_labels(store.find_recent_slots(now_s)))
 
     def _has_many_frames(self, now_s: float) -> bool:
         store = self._store
@@ -485,7 +505,7 @@ class LocalLearner:
             if start:  # the steps before it have been discarded
                 return
             self._restart_steps(state)
-            steps = PooledSteps(model, trajectory.base_weights, self._settings.scales)
+            steps = PooledSteps(model, trajectory.base_weights, self._settings.scales, self._prior)
         with np.errstate(all="ignore"):
             steps.add_batch(step.batch)
         state.pooled_steps, state.end_sequence = steps, end
@@ -550,9 +570,13 @@ class LocalLearner:
 
     def _compute_gradients(self, state: _Round, step: Step) -> BatchGradient:
         if self._model.anchoring is None:
-            return compute_gradients(self._model, state.trajectory.weights, step.batch)
+            return compute_gradients(
+                self._model, state.trajectory.weights, step.batch, prior=self._prior
+            )
         if state.scale_gradients is None:
-            state.scale_gradients = ScaleGradients(self._model, state.trajectory.weights)
+            state.scale_gradients = ScaleGradients(
+                self._model, state.trajectory.weights, self._prior
+            )
         return state.scale_gradients.compute_gradients(step.batch, step.kind == "fit")
 
     def _update_drifted_tasks(self, now_s: float) -> None:

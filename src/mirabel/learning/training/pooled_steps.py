@@ -13,6 +13,7 @@ from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.settings import ScaleSettings
+from mirabel.learning.training.class_prior import ClassPrior
 from mirabel.learning.training.gradients import Batch, expand_gradient
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.scale_optimizer import compute_head_rates
@@ -58,9 +59,15 @@ def limit_step(step: FloatArray, squared_norm_max: float) -> FloatArray:
 class PooledSteps:
     """Serves one round."""
 
-    def __init__(self, model: Model, base_weights: Weights, settings: ScaleSettings) -> None:
+    def __init__(
+        self,
+        model: Model,
+        base_weights: Weights,
+        settings: ScaleSettings,
+        prior: ClassPrior | None = None,
+    ) -> None:
         self._model = model
-        self._gradients = ScaleGradients(model, base_weights)
+        self._gradients = ScaleGradients(model, base_weights, prior)
         self._units = np.ones(model.parameter_count, np.float32)  # relative to a scale's
         for name, rates in compute_head_rates(model, base_weights, settings).items():
             model.view_parameters(self._units)[name][...] = rates / settings.learning_rate

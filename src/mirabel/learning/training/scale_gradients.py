@@ -5,6 +5,7 @@ import numpy as np
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import Gradients, Weights
 from mirabel.learning.model.model import HEAD_WEIGHT, Model
+from mirabel.learning.training.class_prior import ClassPrior
 from mirabel.learning.training.gradients import Batch, BatchGradient, expand_gradient
 
 
@@ -17,8 +18,9 @@ def create_scaled_network(model: Model, weights: Weights) -> scales.ScaledNetwor
 class ScaleGradients:
     """Serves one round, in which `weights` changes in place."""
 
-    def __init__(self, model: Model, weights: Weights) -> None:
+    def __init__(self, model: Model, weights: Weights, prior: ClassPrior | None = None) -> None:
         self._model = model
+        self._prior = prior or ClassPrior(model)
         self._weights = weights
         self._network = create_scaled_network(model, weights)
 
@@ -38,7 +40,9 @@ class ScaleGradients:
             forward = self._network.run_forward(batch.inputs, gain, shift)
         features = forward.features if rows is None else forward.features[rows]
         probabilities = model.classify_features(weights, features, task_indices)
-        errors = model.compute_interval_errors(probabilities, labels, task_indices)
+        errors = self._prior.compute_errors(
+            model.compute_interval_errors, probabilities, labels, task_indices
+        )
         squares = np.minimum(np.square(errors).sum(axis=1), 1)
         if loss_weights is not None:
             errors *= loss_weights[:, None]

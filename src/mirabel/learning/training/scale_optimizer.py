@@ -37,6 +37,8 @@ class ScaleOptimizer:
         values = {name: expand_gradient(gradient) for name, gradient in gradients.items()}
         if not math.isfinite(sum(float(np.vdot(tensor, tensor)) for tensor in values.values())):
             return
+        if error == 0 and scales.RUNNING_MEAN not in values:  # Adam's step would not be zero
+            return
         self._step_count += 1
         decay = 1 / (1 + self._step_count / self._settings.scales.half_rate_step_count)
         if scales.RUNNING_MEAN not in values:

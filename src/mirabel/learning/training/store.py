@@ -212,6 +212,10 @@ class ExampleStore:
             self._counter.add_operations(0, 5 * inputs[:count].size, 15)
         return Batch(inputs, task_indices, self._labels[slots])
 
+    def read_labels(self, slots: Array) -> tuple[Array, Array]:
+        """Return the task indices and the labels."""
+        return self._task_indices[slots], self._labels[slots]
+
     def count_frames(self, slots: Array) -> int:
         return len(np.unique(self._frame_keys[slots]))
 

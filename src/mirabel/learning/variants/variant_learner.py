@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.model.class_mix import ClassMix
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
@@ -196,6 +197,9 @@ class VariantLearner:
     def set_guidance(self, guidance: TaskGuidance) -> None:
         self._learner.set_guidance(guidance)
         self._label_fractions = guidance.label_fractions[: self._model.task_count]
+
+    def set_class_mix(self, mix: ClassMix) -> None:
+        self._learner.set_class_mix(mix)
 
     def plan_trial(self, trial: Trial, weights: Mapping[int, Weights]) -> TrialStep:
         costs, rows = self._costs, self._trial_rows.select_rows(trial, self._variant)

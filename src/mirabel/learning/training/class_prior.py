@@ -1,0 +1,178 @@
+"""Keeps a box's own class mix out of its steps, so that they lose no class that it does not see.
+
+The loss compares each label with the model's outputs under the class mix of the recent batches,
+by Bayes' rule, and the model itself keeps the mix of the gate's data. A class that the box does
+not see gets no gradient, so labels of one class give none. See journal/bug-one-class-labels.md.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.learning.model import class_mix
+from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.class_mix import ClassMix
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.scales import ANCHOR_LABELS
+from mirabel.learning.model.spec import TaskSpec
+
+_WINDOW_LABEL_COUNT = 128  # by task: the drawn labels whose mix is used
+# A category with no label is masked once this fraction of the mix's deviation is not chance.
+# Adam would scale a small gradient up to a whole step.
+_MASKING_RELIABILITY_MIN = 0.5
+_ROOT_DEVIATION = 0.35  # of a count's estimate, between square roots
+_PROBABILITY_MIN = 1e-30
+# Drawing frames by weight raises a category's share in a batch by up to about this factor.
+_REBALANCING_RATIO_MAX = 4.0
+_COVERAGE_MIN = 0.85
+
+# Has the arguments and the result of `TaskHeads.compute_errors`.
+ErrorFunction = Callable[[FloatArray, Array, Array], FloatArray]
+
+
+class _Mixes(NamedTuple):
+    """Each is `[distributions, outcomes]`: one row of categories, or a row for each category."""
+
+    own: Array
+    reference: Array
+
+
+class ClassPrior:
+    """Changes nothing for a task whose mix in the gate's data is unknown."""
+
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        self._mix: ClassMix = ()
+        self._references: dict[int, Array] = {}  # by task: as `measure_shares`
+        self._windows = [deque[int](maxlen=_WINDOW_LABEL_COUNT) for _ in model.spec.tasks]
+        # By task: the labels since its last drift. A window may repeat each of them many times.
+        self._label_counts = np.zeros(model.task_count, np.int64)
+        self._coverage_sum, self._row_count = 0.0, 0  # over the round's labels with a gradient
+
+    @property
+    def update_fraction(self) -> float:
+        """Steps overfit the few labels of classes that a box rarely sees, so they count in part."""
+        return (self._coverage_sum / self._row_count) ** 2 if self._row_count else 1.0
+
+    def set_reference(self, mix: ClassMix) -> None:
+        if mix and mix != self._mix:
+            self._mix, pairs = mix, enumerate(zip(self._model.spec.tasks, mix, strict=False))
+            self._references = {i: class_mix.decode_shares(task, x) for i, (task, x) in pairs if x}
+
+    def start_round(self, weights: Weights) -> None:
+        """Until `set_reference` gives the mix, use that of the anchors, which lack the boxes."""
+        self._coverage_sum, self._row_count = 0.0, 0
+        if ANCHOR_LABELS in weights and not self._mix:
+            pairs = enumerate(zip(self._model.spec.tasks, weights[ANCHOR_LABELS], strict=True))
+            self._references = {
+                index: class_mix.measure_shares(task, labels[labels >= 0])
+                for index, (task, labels) in pairs
+                if task.kind != "detection" and labels.max() >= 0
+            }
+
+    def count_labels(self, task_indices: Array) -> None:
+        self._label_counts += np.bincount(task_indices, minlength=len(self._windows))
+
+    def restart_mix(self, label_counts: Array) -> None:
+        """Forget the drawn labels. `label_counts` remain, by task, from after a drift's onset."""
+        self._label_counts[:] = label_counts
+        for window in self._windows:
+            window.clear()
+
+    def covers_classes(self, task_indices: Array, labels: Array) -> bool:
+        """Return whether batches of these labels can have about the gate's mix, for every task."""
+        for index, reference in self._references.items():
+            if len(own := labels[task_indices == index]):
+                mixes = _estimate_mixes(self._model.spec.tasks[index], own, len(own), reference)
+                if _measure_coverage(mixes) < 1:
+                    return False
+        return True
+
+    def compute_errors(
+        self, function: ErrorFunction, outputs: FloatArray, labels: Array, task_indices: Array
+    ) -> FloatArray:
+        """Add a batch's labels to the mix, and return `function` of the outputs under that mix."""
+        outputs, is_masked = outputs.copy(), np.zeros(len(labels), np.bool)
+        for index in self._references.keys() & set(task_indices.tolist()):
+            task, window = self._model.spec.tasks[index], self._windows[index]
+            rows = np.flatnonzero(task_indices == index)
+            drawn = np.concatenate([np.array(window, labels.dtype), labels[rows]])
+            window.extend(labels[rows].tolist())
+            label_count = min(len(drawn), max(int(self._label_counts[index]), 1))
+            own, reference = _estimate_mixes(task, drawn, label_count, self._references[index])
+            ratios = np.divide(own, reference, out=np.ones_like(own), where=reference > 0)
+            outputs[rows] = self._adjust_outputs(index, outputs[rows], ratios, reference)
+            if len(own) == np.count_nonzero(own) == 1 and ratios.min() == 0:
+                is_masked[rows] = True
+            else:
+                self._coverage_sum += len(rows) * _measure_coverage(_Mixes(own, reference))
+                self._row_count += len(rows)
+        errors = function(outputs, labels, task_indices)
+        errors[is_masked] = 0
+        return errors
+
+    def _adjust_outputs(self, index: int, outputs: Array, ratios: Array, reference: Array) -> Array:
+        """Change and return `outputs`. `ratios` are the box's shares over those of `reference`."""
+        task = self._model.spec.tasks[index]
+        if task.kind == "classification":
+            values = outputs[:, : task.class_count]
+            products = (values.astype(float) + _PROBABILITY_MIN) * ratios
+            values[:] = products / products.sum(axis=1, keepdims=True)
+        elif task.kind == "count":
+            outputs[:, 0] = _adjust_counts(outputs[:, 0], ratios[0], reference[0] > 0)
+        elif task.kind == "multi_label":
+            values = outputs[:, : task.class_count]
+            values[:] = _adjust_flags(values, *ratios.T)
+        else:  # most cells have no object, however many frames have one
+            head = self._model.detectors[index]
+            cells = outputs[:, : head.output_count].reshape(len(outputs), head.cell_count, -1)
+            cells[..., :-4] = _adjust_flags(cells[..., :-4], ratios[:, 0], np.ones(len(ratios)))
+            outputs[:, : head.output_count] = cells.reshape(len(outputs), -1)
+        return outputs
+
+
+def _estimate_mixes(task: TaskSpec, labels: Array, label_count: int, reference: Array) -> _Mixes:
+    """Shrink the mix of `labels`, of which `label_count` are distinct, toward `reference`.
+
+    This is James and Stein's estimate, so a deviation that chance explains is ignored.
+    """
+    own = class_mix.measure_shares(task, labels)
+    if class_mix.has_exclusive_categories(task):
+        own, reference = own[None], reference[None]
+    else:
+        own, reference = (np.stack([shares, 1 - shares], axis=1) for shares in (own, reference))
+    # A class that the gate lacks, such as a new one, may have up to an equal share.
+    equal_shares = 1 / (np.count_nonzero(reference, axis=1, keepdims=True) + 1)
+    reference = np.where(reference > 0, reference, np.minimum(own, equal_shares))
+    reference /= reference.sum(axis=1, keepdims=True)
+    noise = (1 - np.square(reference).sum(axis=1, keepdims=True)) / label_count
+    deviation = np.square(own - reference).sum(axis=1, keepdims=True)
+    reliability = np.maximum(1 - noise / (deviation + _PROBABILITY_MIN), 0)
+    shrunk = reference + reliability * (own - reference)
+    shrunk[(own == 0) & (reliability > _MASKING_RELIABILITY_MIN)] = 0
+    return _Mixes(shrunk, reference)
+
+
+def _measure_coverage(mixes: _Mixes) -> float:
+    """Return the part of the reference that the box's labels represent, or 1 if it is enough."""
+    shares = np.minimum(mixes.reference, _REBALANCING_RATIO_MAX * mixes.own)
+    return min(float(shares.sum()) / len(shares) / _COVERAGE_MIN, 1.0)
+
+
+def _adjust_flags(probabilities: Array, present_ratios: Array, absent_ratios: Array) -> Array:
+    values = probabilities.astype(float)
+    present = (values + _PROBABILITY_MIN) * present_ratios
+    adjusted: Array = present / (present + (1 - values + _PROBABILITY_MIN) * absent_ratios)
+    return adjusted
+
+
+def _adjust_counts(estimates: Array, ratios: Array, is_known: Array) -> Array:
+    """Move each estimate by as much as `ratios` move the mean of its posterior."""
+    centres, roots = np.sqrt(np.exp2(np.flatnonzero(is_known) / 2) - 1), np.sqrt(estimates)
+    exponents = -0.5 * np.square((roots[:, None] - centres) / _ROOT_DEVIATION)
+    likelihoods = np.exp(exponents - exponents.max(axis=1, keepdims=True)) + _PROBABILITY_MIN
+    before, after = (x @ centres / x.sum(1) for x in (likelihoods, likelihoods * ratios[is_known]))
+    adjusted: Array = np.square(np.maximum(roots + after - before, 0))
+    return adjusted

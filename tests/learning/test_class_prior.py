@@ -1,0 +1,117 @@
+"""Labels that lack classes do not teach a shared model to forget them."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from mirabel.learning.aggregation.closing import RoundCloser
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.model.class_mix import decode_shares, encode_class_mix, measure_shares
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.class_prior import ClassPrior
+from mirabel.learning.training.learner import LocalLearner
+from mirabel.scheduling.costs import ComputeCosts
+from tests.support import detection, learning
+from tests.support.alignment import ALARM, Fleet, create_frames
+from tests.support.scales import list_examples, measure_errors
+
+POLICY = get_policy("dpp")
+TASKS_AND_LABELS = {
+    "classification": (TaskSpec("task", 4), [0, 1, 2, 3]),
+    "count": (TaskSpec("task", kind="count"), [0, 1, 3, 9]),
+    "multi_label": (TaskSpec("task", 2, kind="multi_label"), [0, 1, 2, 3]),
+    "detection": (
+        detection.OBJECTS,
+        [0, 0, *(detection.create_label((2, 2, 12, 12, index, 1)) for index in (0, 1))],
+    ),
+}
+
+
+def compute_errors(kind, label_indices):
+    """Return the errors of random outputs with the prior, and without it."""
+    task, values = TASKS_AND_LABELS[kind]
+    spec = detection.SPEC if kind == "detection" else learning.SMALL_SPEC
+    model = load_model(msgspec.structs.replace(spec, tasks=(task,)))
+    values, task_indices = np.array(values, model.label_dtype), np.zeros_like(label_indices)
+    shape = (len(task_indices), *spec.input_shape)
+    inputs = np.random.default_rng(0).integers(256, size=shape, dtype=np.uint8)
+    weights = {**model.initialize_weights(0)}
+    weights["heads.bias"] += 2
+    outputs = model.predict(weights, inputs, task_indices).probabilities
+    prior = ClassPrior(model)
+    prior.set_reference(encode_class_mix([task], [values]))
+    prior.count_labels(task_indices)
+    arguments = (outputs, values[label_indices], task_indices)
+    function = model.compute_interval_errors
+    return prior.compute_errors(function, *arguments), function(*arguments)
+
+
+@pytest.mark.parametrize("kind", TASKS_AND_LABELS)
+def test_labels_of_one_class_give_no_gradient(kind):
+    actual, plain = compute_errors(kind, np.zeros(16, int))
+    assert plain.any() and not actual.any()
+
+
+@pytest.mark.parametrize("kind", TASKS_AND_LABELS)
+def test_labels_in_the_mix_of_the_gate_keep_their_gradient(kind):
+    actual, plain = compute_errors(kind, np.arange(16) % 4)
+    np.testing.assert_allclose(actual, plain, atol=1e-4)
+
+
+def test_classes_without_a_label_get_no_gradient_and_the_others_do():
+    actual, _ = compute_errors("classification", np.arange(32) % 2)
+    assert actual[:, :2].all() and not actual[:, 2:].any()
+
+
+@pytest.mark.parametrize("class_count", [3, 200])
+def test_encoded_mix_has_a_bounded_size_and_keeps_the_shares(class_count):
+    task, labels = TaskSpec("task", class_count), np.arange(2 * class_count) % class_count
+    (content,) = encode_class_mix([task], [labels])
+    assert len(content) <= 64
+    np.testing.assert_allclose(decode_shares(task, content), measure_shares(task, labels), 0.01)
+
+
+@pytest.mark.parametrize("share", [1.0, 0.9])
+def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share):
+    model, weights = learning.load_small_model(), learning.train_small_model()
+    table = RoundCloser(model, POLICY, learning.create_data(300, 1)).create_table(weights)
+    generator = np.random.default_rng(0)
+    data, test_data = learning.create_data(2400, 2), learning.create_data(2000, 3)
+    for inputs in (data.inputs, test_data.inputs):  # the drift leaves some answers wrong
+        inputs[:] = (0.3 * inputs + generator.normal(90, 12, inputs.shape)).clip(0, 255)
+    is_seen = (data.labels[0] == 0) | (generator.random(len(data)) < (1 / share - 1) / 3)
+    delta = np.zeros(model.parameter_count, np.float32)
+    for seed, rows in enumerate(np.array_split(np.flatnonzero(is_seen), 3)):
+        learner = LocalLearner(model, POLICY, ComputeCosts(), seed)
+        learner.set_class_mix(learning.create_pointer(table, 1, "box").class_mix)
+        learner.start_round(weights, 1)
+        learner.add_examples(
+            learning.serve_examples(model, weights, data.select_rows(rows), 0), 0.0
+        )
+        while step := learner.plan_step(0.0):
+            learner.run_step(step)
+        delta += decode_update(model, learner.build_update())[1] / 3
+    trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
+    before, after = (measure_errors(model, item, test_data)[0] for item in (weights, trained))
+    assert after <= before + 0.005
+
+
+@pytest.mark.parametrize("label_count", [20, 400])
+def test_variant_of_scales_keeps_the_classes_that_its_labels_lack(label_count):
+    fleet = Fleet(3)
+    fleet.run_round()
+    for version in (2, 3):
+        for index, learner in enumerate(fleet.learners):
+            learner.start_round(fleet.base.weights[1], fleet.base.version, 1)
+            learner.set_focus(ALARM._replace(drift_scores=(0, 0)))
+            data = create_frames(label_count, [version, index], has_fog=True, is_crowd=True)
+            learner.add_examples(list_examples(data), 1.0)
+            for _ in range(20):
+                if step := learner.plan_step(1.0):
+                    learner.run_step(step)
+        updates = {str(i): learner.build_update() for i, learner in enumerate(fleet.learners)}
+        assert not any(decode_update(fleet.model, item)[1].any() for item in updates.values())
+        assert len(fleet.close_round(updates).counted) == 3
+    assert fleet.measure_error(1) < 0.03
