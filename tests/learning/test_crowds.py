@@ -35,6 +35,11 @@ def test_step_must_keep_the_classes_that_dominate_its_answers(task, stable, alig
     assert may_lose_answers([task], *arrays) == expected
 
 
+def test_uneven_answers_of_two_classes_are_no_crowd():
+    arrays = [(np.arange(64) < count)[None].astype(int) for count in (64, 44, 32)]
+    assert not may_lose_answers([TaskSpec("task", 2)], *arrays)
+
+
 @pytest.mark.parametrize(("kept_count", "has_estimate"), [(32, True), (26, False), (8, True)])
 def test_higher_confidence_does_not_excuse_the_loss_of_a_crowd(kept_count, has_estimate):
     model, weights = anchor_version_1()

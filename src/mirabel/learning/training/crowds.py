@@ -16,8 +16,10 @@ from mirabel.learning.model.spec import TaskSpec
 
 # A category belongs to a crowd if its share of the aligned answers exceeds the gate's by this.
 _SHARE_EXCESS_MIN = 0.15
-# Fractions of the way from those categories' share in the gate to all answers.
-_CROWD_CONCENTRATION, _COLLAPSE_CONCENTRATION = 1 / 3, 0.75
+# Those categories are a crowd with this excess in all, or with the concentration below.
+_CROWD_EXCESS = 0.3
+# A concentration is their excess as a fraction of the other categories' share in the gate.
+_CROWD_CONCENTRATION, _COLLAPSE_CONCENTRATION = 0.6, 0.75
 _LOSS_MAX, _STANDARD_ERROR_COUNT = 0.01, 1.5
 
 
@@ -42,10 +44,11 @@ def may_lose_answers(
         shares = gate.mean(axis=0)
         excesses = after.mean(axis=0) - shares
         is_crowd = excesses >= _SHARE_EXCESS_MIN
-        concentration = excesses[is_crowd].sum() / (shares[~is_crowd].sum() or 1)
+        excess = excesses[is_crowd].sum()
+        concentration = excess / (shares[~is_crowd].sum() or 1)
         is_favoured = is_crowd[(before.mean(axis=0) - shares).argmax()]
         collapses[index] |= concentration > _COLLAPSE_CONCENTRATION and not is_favoured
-        if concentration > _CROWD_CONCENTRATION:
+        if excess > _CROWD_EXCESS or concentration > _CROWD_CONCENTRATION:
             changes = (after - before)[:, is_crowd].sum(axis=1)
             error = math.sqrt(2 * np.count_nonzero(changes < 0))
             if changes.sum() - _STANDARD_ERROR_COUNT * error < -_LOSS_MAX * len(changes):
