@@ -59,7 +59,7 @@ class _Annotation(msgspec.Struct):
     @property
     def has_mask(self) -> bool:
         """A run-length mask is a JSON object, and polygons are an array."""
-        return memoryview(self.segmentation)[:1] == b"{"
+        return bytes(memoryview(self.segmentation)[:1]) == b"{"
 
 
 class _AnnotationName(msgspec.Struct):

@@ -32,9 +32,9 @@ def may_lose_answers(
     answers alike in classes that the stable model does not favour, since it may have collapsed.
     """
     groups = [
-        (index, *indicators)
+        (index, before, after, gate)
         for index, task in enumerate(tasks)
-        for indicators in zip(
+        for before, after, gate in zip(
             *(list_indicators([task], x[index, None]) for x in (stable, aligned, gate_labels)),
             strict=True,
         )
