@@ -387,3 +387,20 @@ async def test_renewal_accepts_small_steps_for_an_existing_token(fleet):
 async def test_deeply_nested_join_is_a_bad_request(fleet):
     options = {"data": b'{"x":' + b"[" * 8000, "headers": {"Authorization": f"Join {'0' * 64}"}}
     assert (await fleet.replica.send_request("POST", "/v1/join", **options))[0] == 400
+
+
+@pytest.mark.parametrize("keeps_attestation", [False, True])
+async def test_gateway_cannot_replace_a_boxs_authorities(fleet, monkeypatch, keeps_attestation):
+    def send_and_alter(*arguments):
+        reply = send_request(*arguments)
+        attestation = reply.attestation * keeps_attestation
+        ca_pem = create_authority("thief").certificate_pem.decode()
+        return replace(reply, ca_pem=ca_pem, attestation=attestation)
+
+    send_request = joining._send_request
+    await fleet.create_token()
+    await fleet.join_box("a")
+    monkeypatch.setattr(joining, "_send_request", send_and_alter)
+    with pytest.raises(OperationError, match="no replica has signed"):
+        await fleet.join_box("a")
+    assert (fleet.directory / "a/ca.pem").read_bytes() == fleet.replica.layout.ca_file.read_bytes()

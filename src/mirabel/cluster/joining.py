@@ -30,9 +30,10 @@ from mirabel.cluster.enrollment import (
 )
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError, OperationError
-from mirabel.common.files import create_directory, lock_directory, write_atomically
+from mirabel.common.files import compute_digest, create_directory, lock_directory, write_atomically
 from mirabel.common.structs import Digest, Message
 from mirabel.common.toml_files import convert_settings, read_toml
+from mirabel.security.attestations import AttestationError, AttestationVerifier
 from mirabel.security.certificates import replace_authorities
 from mirabel.security.credentials import read_key_file
 from mirabel.security.join_tokens import JoinToken, generate_key, read_join_token
@@ -120,11 +121,22 @@ def join_fleet(
         if ca_pem and (not has_joined or config.ca_file == ca_file.absolute()):
             fleet_id, fleet_pem = config.fleet.fleet_id, (reply.ca_pem or ca_pem).encode()
             files[ca_file] = replace_authorities(ca_pem.encode(), fleet_id, fleet_pem)
+            _check_authorities(url, ca_pem, reply)
         changed_files = [path for path, content in files.items() if _update_file(path, content)]
         if not has_joined:
             write_box_files(config_file, config, {})
             changed_files.append(config_file)
         return JoinResult(config_file, changed_files)
+
+
+def _check_authorities(url: str, ca_pem: str, reply: JoinReply) -> None:
+    """Raise if a gateway may have replaced those of `reply`."""
+    if reply.ca_pem and (verifier := AttestationVerifier.load(ca_pem.encode())):
+        with contextlib.suppress(AttestationError):
+            claims = verifier.read_claims("authorities", reply.attestation)
+            if claims == compute_digest(reply.ca_pem.encode()).encode():
+                return
+        raise OperationError(f"{url} sent authorities that no replica has signed; nothing changed")
 
 
 def _update_file(path: Path, content: bytes) -> bool:

@@ -73,6 +73,7 @@ class ReportService:
             model=follower.create_pointer(box_id, report.drift.reference_checksum),
             guidance=state.guidance,
             signature=None if has_witness else offer.signature,
+            attestation=b"" if has_witness else offer.attestation,
             lacks_update=box_id not in follower.held_box_ids,
         )
         return msgspec.msgpack.encode(

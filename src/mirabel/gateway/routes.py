@@ -20,6 +20,7 @@ from mirabel.gateway.relay import Relay, relay_reply
 from mirabel.gateway.service import Gateway
 from mirabel.gateway.upstream import ReplicaLink
 from mirabel.security.credentials import Identity
+from mirabel.wire.attested_models import attach_attestation
 from mirabel.wire.boxes import UploadStatus
 from mirabel.wire.joins import JOIN_PATH
 
@@ -102,7 +103,11 @@ class ProcessRoutes:
         identity = await self._authenticate(request)
         self._follower.get_state()
         await self._follower.read_head()
-        return create_json_reply(self._follower.create_pointer(identity.name))
+        pointer, (_, offer) = (
+            self._follower.create_pointer(identity.name),
+            self._follower.get_state(),
+        )
+        return create_json_reply(attach_attestation(pointer, offer.attestation))
 
     async def _get_file(self, request: web.Request) -> web.StreamResponse:
         identity, files = await self._authenticate(request), self._gateway.files

@@ -15,6 +15,7 @@ from mirabel.common.errors import InputError
 
 AUTHORITY_LIFETIME_DAYS = 20 * 365
 CERTIFICATE_LIFETIME_DAYS = 5 * 365
+ATTESTING_UNIT = "signed models"  # in an authority's name; see `attestations`
 
 # A box without a clock battery boots in 1970, and must still accept a certificate.
 _NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
@@ -28,7 +29,8 @@ class KeyPair:
 
 
 def create_authority(name: str) -> KeyPair:
-    return _create_authority(name, ec.generate_private_key(ec.SECP256R1()), AUTHORITY_LIFETIME_DAYS)
+    key = ec.generate_private_key(ec.SECP256R1())
+    return _create_authority(name, key, AUTHORITY_LIFETIME_DAYS, ATTESTING_UNIT)
 
 
 def derive_authority(secret_key: bytes, purpose: str) -> KeyPair:
@@ -57,7 +59,7 @@ def issue_certificate(
     alternative_names = [_encode_host(host) for host in dict.fromkeys(hosts)]
     authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
     certificate = (
-        _start_certificate(name, key, lifetime_days, is_authority=False)
+        _start_certificate(_encode_name(name), key, lifetime_days, is_authority=False)
         .issuer_name(issuer.subject)
         .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -80,7 +82,10 @@ def replace_authorities(bundle_pem: bytes, name: str, new_pem: bytes) -> bytes:
 
 def list_key_ids(bundle_pem: bytes, leaf_pem: bytes | None = None) -> tuple[str, ...]:
     """Return an id for the key of each certificate. The issuer of `leaf_pem` is the first."""
-    certificates = x509.load_pem_x509_certificates(bundle_pem)
+    try:
+        certificates = x509.load_pem_x509_certificates(bundle_pem)
+    except ValueError:  # a form that only OpenSSL reads, and so not the fleet's own
+        return ()
     if leaf_pem is not None:
         issuer = x509.load_pem_x509_certificates(leaf_pem)[-1].issuer
         certificates.sort(key=lambda item: item.subject != issuer)
@@ -93,17 +98,21 @@ def _format_authority_name(name: str, key_id: str) -> str:
 
 
 def _create_authority(
-    name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None
+    name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None, unit: str | None = None
 ) -> KeyPair:
     # The key id keeps the old and the new authority distinct during a rotation.
     key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key()).digest.hex()[:16]
-    name = _format_authority_name(name, key_id)
-    builder = _start_certificate(name, key, lifetime_days, is_authority=True)
-    return _encode_key_pair(builder.issuer_name(_encode_name(name)).sign(key, hashes.SHA256()), key)
+    subject = _encode_name(_format_authority_name(name, key_id), unit)
+    builder = _start_certificate(subject, key, lifetime_days, is_authority=True)
+    return _encode_key_pair(builder.issuer_name(subject).sign(key, hashes.SHA256()), key)
 
 
 def _start_certificate(
-    name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None, *, is_authority: bool
+    subject: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    lifetime_days: int | None,
+    *,
+    is_authority: bool,
 ) -> x509.CertificateBuilder:
     key_usage = x509.KeyUsage(
         digital_signature=True,
@@ -119,7 +128,7 @@ def _start_certificate(
     expiry = _NO_EXPIRY if lifetime_days is None else datetime.now(UTC) + timedelta(lifetime_days)
     return (
         x509.CertificateBuilder()
-        .subject_name(_encode_name(name))
+        .subject_name(subject)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(_NOT_BEFORE)
@@ -130,8 +139,9 @@ def _start_certificate(
     )
 
 
-def _encode_name(name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+def _encode_name(name: str, unit: str | None = None) -> x509.Name:
+    units = [x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, unit)] if unit else []
+    return x509.Name([*units, x509.NameAttribute(NameOID.COMMON_NAME, name)])
 
 
 def _encode_host(host: str) -> x509.GeneralName:

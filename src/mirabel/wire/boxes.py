@@ -157,6 +157,7 @@ class Directive(Message, frozen=True, array_like=True):
     lacks_update: bool = False  # this replica holds no update of the box for this round
     # Always empty. Boxes of 0.4.0 decode this position of the array, so no other field may take it.
     freeze_ages_s: tuple[tuple[float, float], ...] = ()
+    attestation: bytes = b""  # of `model`, sent with `signature`; see `attested_models`
 
 
 class Receipt(Message, frozen=True):

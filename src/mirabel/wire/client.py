@@ -20,6 +20,7 @@ import msgspec
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
+from mirabel.wire.attested_models import AttestedPointer, ModelVerifier
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
     DEFERRED_RECEIPT_HEADER,
@@ -176,6 +177,7 @@ class CoordinatorClient:
         self._upload_stall_s = 0.0  # before `_upload_progress_time_s`
         self.needs_directive = False  # whether a suspended upload waits for a report's reply
         self.on_coordinator_time: Callable[[float], None] = lambda wall_time_s: None
+        self.model_verifier: ModelVerifier | None = None
         self.streams: dict[str, Stream] = {}  # by URL; a `StreamKeeper` opens them
         self._probe_interval_s = MAJORITY_PROBE_DURATION_S / (len(self.urls) // 2 + 1)
 
@@ -206,6 +208,9 @@ class CoordinatorClient:
             self._failover_time_s = time.monotonic()
 
     async def send_report(self, report: Report) -> Directive:
+        if self.model_verifier and self.model_verifier.version < (report.witness_version or 0):
+            # That makes the gateway send the attestation.
+            report = msgspec.structs.replace(report, witness_version=self.model_verifier.version)
         body = msgspec.msgpack.encode(report)
 
         async def post_report(url: str) -> Directive:
@@ -232,7 +237,10 @@ class CoordinatorClient:
 
     def decode_directive(self, content: Bytes) -> Directive:
         """Every directive passes through this, whether it is a reply or was pushed."""
-        return _DIRECTIVE_DECODER.decode(content)
+        directive = _DIRECTIVE_DECODER.decode(content)
+        if self.model_verifier:
+            self.model_verifier.check_pointer(directive.model, directive.attestation)
+        return directive
 
     async def connect_stream(self, url: str) -> aiohttp.ClientWebSocketResponse:
         """It takes over the idle connection to `url`, if there is one."""
@@ -249,7 +257,16 @@ class CoordinatorClient:
 
     async def read_current_model(self) -> ModelPointer:
         """Return the newest committed version. The read is linearizable."""
-        return await self._try_replicas(lambda url: self._get(f"{url}/v1/model", ModelPointer))
+
+        async def read_pointer(url: str) -> ModelPointer:
+            async with self._request("GET", f"{url}/v1/model") as response:
+                reply = msgspec.json.decode(await _read_reply(response), type=AttestedPointer)
+                pointer = ModelPointer(*msgspec.structs.astuple(reply)[:-1])
+                if self.model_verifier:
+                    self.model_verifier.check_pointer(pointer, reply.attestation)
+                return pointer
+
+        return await self._try_replicas(read_pointer)
 
     async def read_version(self, version: int) -> ModelPointer:
         path = f"/v1/versions/{version}"

@@ -43,6 +43,7 @@ class JoinReply(Message, frozen=True):
     credential: str
     certificate: str  # proves the join to a fleet that was restored from an earlier backup
     ca_pem: str | None  # the authorities that the fleet trusts now
+    attestation: bytes = b""  # of the digest of `ca_pem`
 
 
 class TokenSummary(Message, frozen=True, kw_only=True):

@@ -1,6 +1,7 @@
 """The agent's process: connects the reporter, the installer, the uploader and the trainer."""
 
 import asyncio
+import functools
 import logging
 import random
 import signal
@@ -32,8 +33,10 @@ from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
 from mirabel.scheduling.upload_timing import scale_to_period
+from mirabel.security.attestations import AttestationVerifier
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
+from mirabel.wire.attested_models import ModelVerifier
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import create_session, order_replicas
 from mirabel.wire.fleet import compute_settings_checksums
@@ -262,6 +265,11 @@ async def _serve_until_signal(
         task.result()
 
 
+def _create_model_verifier(config: BoxConfig) -> ModelVerifier | None:
+    verifier = AttestationVerifier.load(config.ca_file.read_bytes()) if config.ca_file else None
+    return ModelVerifier(functools.partial(verifier.read_claims, "models")) if verifier else None
+
+
 async def serve_agent(
     config: BoxConfig,
     model: Model,
@@ -282,6 +290,7 @@ async def serve_agent(
         client = hooks.create_client(
             session, urls, read_credential(config.credential_file), timeout_s
         )
+        client.model_verifier = _create_model_verifier(config)
         client.on_coordinator_time = shared_state.record_coordinator_time
         context = AgentContext(config, model, shared_state, hooks, client, budget, DiskThread())
         async with asyncio.TaskGroup() as tasks:

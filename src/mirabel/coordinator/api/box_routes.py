@@ -25,7 +25,9 @@ from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersio
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.learning.exchange.variants import STABLE
+from mirabel.security.attestations import AttestationSigner
 from mirabel.security.credentials import Identity
+from mirabel.wire.attested_models import attach_attestation, hash_models
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
     DEFERRED_RECEIPT_HEADER,
@@ -46,6 +48,8 @@ class BoxRoutes:
         self._replica = node.replica
         self._transfers = node.port.transfers
         self._tags_read_for_version = 0
+        tls = node.config.tls
+        self._signer = tls and AttestationSigner.load(tls.certificate_file, tls.key_file)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -59,7 +63,14 @@ class BoxRoutes:
     async def _get_current_model(self, request: web.Request) -> web.Response:
         identity = await self._node.admit_request(request, "box", "operator")
         head, _ = await self._replica.head_store.read_existing_head()
-        return create_json_reply(await self._create_pointer(head.current, identity))
+        pointer = await self._create_pointer(head.current, identity)
+        if identity.role == "box" and self._signer:
+            pointer = attach_attestation(pointer, self.attest_version(head.current))
+        return create_json_reply(pointer)
+
+    def attest_version(self, version: StoredVersion) -> bytes:
+        claims = b"".join(hash_models(version.pointer))
+        return self._signer.sign_claims("models", claims) if self._signer else b""
 
     async def _get_version(self, request: web.Request) -> web.Response:
         identity = await self._node.authenticate(request, "box", "operator")

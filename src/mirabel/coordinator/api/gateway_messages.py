@@ -67,6 +67,7 @@ class Offer(Message, frozen=True):
     signature: str  # for a `Witness`
     files: tuple[OfferedFile, ...]
     rollout: Rollout | None = None
+    attestation: bytes = b""
 
 
 class OpenRound(Message, frozen=True, kw_only=True):

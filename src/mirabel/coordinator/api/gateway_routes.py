@@ -219,7 +219,8 @@ class GatewayRoutes:
         ]
         if head is node.replica.view.head:
             signature = node.witnesses.sign_version(version.pointer)
-            offer = Offer(version, table, signature, tuple(files), head.rollout)
+            attestation = self._box_routes.attest_version(version)
+            offer = Offer(version, table, signature, tuple(files), head.rollout, attestation)
             self._offer = (self._offer[0] + 1, source, offer)
 
     def _describe_round(self, head: Head) -> OpenRound | None:

@@ -129,7 +129,7 @@ class JoinRoutes:
             expires_at_s=expires_at_s,
             tags=BoxEntry().update_tags("a box", parse_tags(query.getall("tag", []))).tags,
             accepts_small_steps=_parse_acceptance(request),
-            authority_ids=tuple(authority_ids) or self._joins.authority_ids,
+            authority_ids=tuple(sorted({*authority_ids, *self._joins.authority_ids})),
             restored_version=self._node.config.restored_version,
         )
 

@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 from msgspec.structs import replace
 
+from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.fleet.access import compute_next_generation
@@ -29,6 +30,7 @@ from mirabel.coordinator.metadata import Entry
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS
+from mirabel.security.attestations import AttestationSigner
 from mirabel.security.credentials import AuthenticationError, Identity, issue_credential
 from mirabel.security.join_tokens import hash_key
 from mirabel.wire.joins import JoinReply, JoinRequest
@@ -54,6 +56,9 @@ class JoinService:
         self._commands = BoxCommands(self._store, node.access, node.registry)
         tls = node.config.tls
         self._ca_pem = tls.ca_file.read_text(encoding="utf-8-sig") if tls else None
+        signer = tls and AttestationSigner.load(tls.certificate_file, tls.key_file)
+        claims = compute_digest((self._ca_pem or "").encode()).encode()
+        self._attestation = signer.sign_claims("authorities", claims) if signer else b""
         self.authority_ids = read_authority_ids(tls)
         # Joins conflict on their token's key. This also bounds what strangers ask of the store.
         self._lock = asyncio.Lock()
@@ -80,6 +85,7 @@ class JoinService:
             issue_credential(node.secret, Identity("box", box_id, record.generation)),
             f"{_compute_signature(node.secret.split()[0], claims)}.{claims}",
             self._ca_pem,
+            self._attestation,
         )
 
     async def _write_join(self, request: JoinRequest, key_hash: str) -> tuple[JoinRecord, BoxEntry]:
