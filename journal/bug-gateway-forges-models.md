@@ -1,0 +1,28 @@
+# A stolen gateway could send its boxes any model or `ca.pem`
+
+**Found by:** An independent reading of the journal and the promises (a model).
+
+**How it showed:** The manual listed it among what a thief can do. A test in which the gateway alters
+the digest of a directive confirmed it.
+
+**Cause:** A gateway ends TLS, and the replicas' only signature was an HMAC, which a box cannot check.
+
+**Fix:** A replica signs the hashes of a version's models, and its `ca.pem`, with its TLS key, and
+attaches its certificate. A box checks that the fleet's authority issued it, and not to a gateway. The
+attestation travels with the witness's signature, so once for each version.
+
+The hard part is knowing when to insist, since a gateway can strip the signature:
+
+| Option | Why not |
+| --- | --- |
+| From the first signature on | During an upgrade, boxes would refuse every replica and gateway that is still old |
+| A key in the box's configuration | Boxes of 0.5.0 refuse unknown keys, and it would outlive a change to a balancer's authority |
+| A mark in the authority's name | Chosen. Older releases ignore it, no gateway can remove it, and `rotate authority` turns it on |
+
+**Cost:** About 600 bytes and 63 µs for each box and version, and 3 µs for each directive. A box's
+supervisor imports `cryptography`: 3.6 MB of private memory, before it forks. A fleet from before
+0.6.0 is protected only after `rotate authority`, and a box that trusts any other authority is not. A
+gateway can still withhold versions, and offer any committed model, such as a canary.
+
+**Test:** `tests/security/test_attested_models.py`, and
+`tests/security/test_joins.py::test_gateway_cannot_replace_a_boxs_authorities`.
