@@ -7,8 +7,8 @@
 
 **Cause:** `restore` had no such check.
 
-**Fix:** If the backup shared small steps, the directory has turned them off, and it knows of a
-later box or a token, `restore` needs `--accept-small-steps`.
+**Fix:** If small steps were on at or after the backup, the directory has turned them off, and it
+knows of a later box or a token, `restore` needs `--accept-small-steps`.
 
 **Cost:** That option, in those cases.
 

@@ -104,9 +104,14 @@ async def test_small_steps_stay_off_after_a_backup_that_stores_no_setting(replic
     assert (state.is_stored, state.shares_small_steps) == (True, False)
 
 
-async def test_restore_that_shows_a_later_box_small_steps_needs_a_confirmation(replica):
-    await asyncio.to_thread(replica.operator.set_small_steps, True)
+@pytest.mark.parametrize("is_on_in_backup", [False, True])
+async def test_restore_that_shows_a_later_box_small_steps_needs_a_confirmation(
+    replica, is_on_in_backup
+):
+    await asyncio.to_thread(replica.operator.set_small_steps, is_on_in_backup)
     backup_file = await save_backup(replica)
+    if not is_on_in_backup:
+        await asyncio.to_thread(replica.operator.set_small_steps, True)
     await asyncio.to_thread(replica.operator.set_small_steps, False)
     await asyncio.to_thread(replica.operator.enroll_box, "later")
     await replica.stop_and_delete_data()

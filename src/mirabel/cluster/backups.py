@@ -270,7 +270,10 @@ def _check_later_readers(
     config: CoordinatorConfig, records: ChangeRecords, index: BackupIndex
 ) -> None:
     """Refuse, like `rollback`, to give a later box a model that small steps may have followed."""
-    if not _shares_small_steps(config, index) or records.read_small_steps() is not False:
+    was_on = (
+        _shares_small_steps(config, index) or records.read_small_steps_time_s() > index.created_at_s
+    )
+    if not was_on or records.read_small_steps() is not False:
         return
     readers = [
         f"box {box_id}"

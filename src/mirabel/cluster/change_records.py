@@ -58,6 +58,8 @@ class ChangeRecords:
             self.write_token_revocation(token_id)
         if tasks := other.read_tasks():
             self.write_tasks(tasks)
+        if (time_s := other.read_small_steps_time_s()) > self.read_small_steps_time_s():
+            _write_json(self._directory / "small-steps-time", time_s)
         if other.read_small_steps() is False:
             self.write_small_steps(False)
 
@@ -121,6 +123,12 @@ class ChangeRecords:
 
     def write_small_steps(self, is_shared: bool) -> None:
         _write_json(self._directory / "shares-small-steps", is_shared)
+        if is_shared:
+            _write_json(self._directory / "small-steps-time", time.time())
+
+    def read_small_steps_time_s(self) -> float:
+        """Return the Unix time at which they were last turned on, or 0."""
+        return read_record(self._directory / "small-steps-time", float) or 0.0
 
     def read_small_steps(self) -> bool | None:
         is_shared: bool | None = read_record(self._directory / "shares-small-steps", bool)
