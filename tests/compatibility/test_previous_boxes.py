@@ -131,7 +131,7 @@ def test_previous_boxes_serve_get_versions_and_have_their_updates_counted(tmp_pa
 
         replica_url = cluster.read_nodes().coordinators[0].url
         client.freeze_fleet()
-        publish_model(client, tmp_path / "previous/untrained.safetensors", None, True, "1%,50%")
+        publish_model(client, tmp_path / "previous/untrained.safetensors", None, True, "1%,67%")
         wait_until(lambda: has_canary_on(1))
         change_rollout(client, "advance")
         wait_until(lambda: has_canary_on(2))

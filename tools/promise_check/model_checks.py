@@ -168,6 +168,14 @@ def is_requested(
     actual, base = list_contents(manifest["version"]), list_contents(manifest["base_version"])
     if name == "rollback":
         expected = list_contents(int(operands[0]))
+        manifests = history.get_manifests()
+        current = manifests[manifest["round"] - 1]["variants"]
+        old = next((m for m in manifests.values() if m["version"] == int(operands[0])), {})
+        for item in old.get("variants", ()):
+            if item["canary_tag"] and all(
+                v["model_digest"] != item["model_digest"] for v in current
+            ):
+                expected.pop(item["variant"], None)  # a canary that has ended stays withdrawn
     elif name == "restore":
         backups = [c for c in history.list_commands("backup") if c.arguments[1] == operands[0]]
         expected = list_contents(backups[-1].output["version"])

@@ -3,7 +3,8 @@
 GET  /v1/architecture                        ModelSpec, with every task and class so far
 POST /v1/admin/publish?canary=KEY=VALUE      a model file -> Publication; `canary` is optional
 POST /v1/admin/publish?stages=1%25,100%25    the same, as a rollout
-POST /v1/admin/rollout/{advance|abort}       FleetState; advance takes `from=VERSION.STAGE_INDEX`
+POST /v1/admin/rollout/advance?from=VERSION.STAGE_INDEX    FleetState; `from` is optional
+POST /v1/admin/rollout/abort?from=VERSION    FleetState; that version published the canary
 POST /v1/admin/promote                       Publication
 POST /v1/admin/gate-data[?new_tasks=true]    an .npz dataset -> GateData
 

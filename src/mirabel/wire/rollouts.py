@@ -10,6 +10,8 @@ from mirabel.common.structs import Message
 
 ROLLOUT_TAG = "rollout"  # the `canary_tag` of a rollout's canary; every other one is KEY=VALUE
 STAGE_COUNT_MAX = 16
+_POSITION_BYTES = 6
+POSITION_COUNT = 256**_POSITION_BYTES
 _PERCENTAGE_PATTERN = re.compile(r"\s*([0-9]{1,3}(?:\.[0-9]{1,6})?)\s*%\s*")
 
 RolloutState = Literal["running", "completed", "withdrawn", "aborted"]
@@ -33,7 +35,8 @@ def parse_stages(text: str) -> tuple[float, ...]:
 
 def compute_position(salt: int, box_id: str) -> int:
     """Return a box's position in the random order that `salt` selects."""
-    return int.from_bytes(hashlib.blake2b(f"{salt} {box_id}".encode(), digest_size=6).digest())
+    key = f"{salt} {box_id}".encode()
+    return int.from_bytes(hashlib.blake2b(key, digest_size=_POSITION_BYTES).digest())
 
 
 class Rollout(Message, frozen=True, kw_only=True):
@@ -45,11 +48,12 @@ class Rollout(Message, frozen=True, kw_only=True):
     stage_index: int = 0
     state: RolloutState = "running"
     reason: str | None = None  # why it ended
-    # The members are the boxes up to a position, and any that were added since none was reporting.
+    # The members are the boxes up to a position, and those at the added ones.
     salt: int = 0
     position_max: int = -1
     added_positions: tuple[int, ...] = ()
     box_count: int = 0  # the members that were reporting when the stage began
+    gate_error_rates: tuple[float | None, ...] = ()  # of the model, by task; empty before 0.6.0
 
     @property
     def is_running(self) -> bool:
@@ -76,7 +80,7 @@ class Comparison(Message, frozen=True, kw_only=True):
     count: int  # the reports, requests or labels behind `rate`
     rate: float | None
     other_count: int
-    other_rate: float | None
+    other_rate: float | None  # with no `other_count`: on the gate's data, for a task that is new
 
 
 class CanaryStatus(Message, frozen=True, kw_only=True):

@@ -1,13 +1,18 @@
 """What each command does during a rollout, on one real replica with emulated boxes."""
 
 import asyncio
+import functools
 import itertools
+import math
 
 import pytest
 from msgspec.structs import replace
 
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import InputError, OperationError
+from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
+from mirabel.coordinator.rollouts.watch import CanaryWatch
+from mirabel.learning.model.quality import Assessment
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import LoadFailure, Report
 from tests.coordinator.api.test_publishing import run_command, write_model
@@ -84,6 +89,62 @@ async def test_operator_advances_through_growing_stages_to_a_promotion(replica, 
     for action, message in (("advance", "no rollout is running"), ("abort", "has no canary")):
         with pytest.raises(OperationError, match=message):
             await run_command(replica, "rollout", action)
+
+
+def refuse_promotions(monkeypatch):
+    """Let the gate find the canary worse from now on, as it may after `gate-data` or rounds."""
+    assessment, calls = Assessment({}, {}, ["it is clearly worse"]), []
+
+    def compare_model(*arguments):
+        calls.append(arguments)
+        return assessment
+
+    monkeypatch.setattr(ModelAggregator, "compare_model", compare_model)
+    return calls
+
+
+async def test_last_stage_is_refused_like_a_promotion(replica, boxes, monkeypatch):
+    await start_rollout(replica, "25%,100%")
+    refuse_promotions(monkeypatch)
+    with pytest.raises(OperationError, match="it is clearly worse; run `mirabel promote --force`"):
+        await run_command(replica, "rollout", "advance")
+    assert len(await boxes.send_reports()) == 5
+    assert (await run_command(replica, "promote", "--force"))["version"] == 3
+
+
+async def test_rollout_that_passed_waits_if_its_promotion_is_refused(replica, boxes, monkeypatch):
+    await start_rollout(replica, "25%,100%")
+    calls, observe_fleet = refuse_promotions(monkeypatch), CanaryWatch.observe_fleet
+
+    def end_period(watch, fleet, *arguments):
+        watch._period_start_s = -math.inf
+        observe_fleet(watch, fleet, *arguments)
+
+    monkeypatch.setattr(CanaryWatch, "observe_fleet", end_period)
+    await run_command(replica, "resume")
+    status = await boxes.wait_for_status(lambda item: "it is clearly worse" in str(item["canary"]))
+    assert (status["rollout"]["state"], len(calls)) == ("running", 1)
+
+
+async def test_withdrawal_of_one_canary_spares_its_successor(replica, boxes):
+    await start_rollout(replica)
+    await start_rollout(replica)
+    send_command = functools.partial(asyncio.to_thread, replica.operator.send_with_failover, "POST")
+    with pytest.raises(OperationError, match="no longer the canary"):
+        await send_command("/v1/admin/rollout/abort?from=2")
+    assert await boxes.send_reports()
+    await send_command("/v1/admin/rollout/abort?from=3")
+    assert not await boxes.send_reports()
+
+
+@pytest.mark.parametrize("command", [(), ("rollout", "abort"), ("promote",)])
+async def test_rollback_keeps_a_canary_with_a_tag_but_revives_none(replica, boxes, command):
+    await run_command(replica, "tag", "box-3", "ring=1")
+    await run_command(replica, "publish", write_model(replica, "next")[1], "--canary", "ring=1")
+    if command:
+        await run_command(replica, *command)
+    await run_command(replica, "rollback", 2)
+    assert await boxes.send_reports() == (set() if command else {"box-3"})
 
 
 @pytest.mark.parametrize("command", ["abort", "rollback", "publish", "canary", "promote"])

@@ -1,6 +1,7 @@
 """A rollout's members and verdicts, with no replica."""
 
 from collections import Counter
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from mirabel.coordinator.rollouts.evidence import BAD, CANARY, REFUSALS, STABLE_
 from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
 from mirabel.wire.boxes import CameraStatus, DriftStatus, ModelPointer, VariantPointer
 from mirabel.wire.operator import FleetState
-from mirabel.wire.rollouts import Rollout, parse_stages
+from mirabel.wire.rollouts import POSITION_COUNT, Rollout, parse_stages
 from tests.support.histories import create_digest
 
 BOX_IDS = [f"box-{index}" for index in range(300)]
@@ -38,8 +39,33 @@ def test_stages_grow_and_the_first_has_boxes_with_labels():
 
 def test_stage_that_begins_with_one_reporting_box_does_not_grow_when_the_others_return():
     rollout = create_rollout(7, "", (1, 10), FleetBoxes(BOX_IDS, ["box-5"], []))
-    assert (sum(map(rollout.includes_box, BOX_IDS)), rollout.box_count) == (4, 1)
+    assert (sum(map(rollout.includes_box, BOX_IDS)), rollout.box_count) == (3, 1)
     assert start_stage(rollout, 1, FleetBoxes(BOX_IDS, BOX_IDS, [])).includes_box("box-5")
+
+
+@pytest.mark.parametrize("version", range(1, 21))
+def test_no_stage_exceeds_its_share_of_a_growing_fleet(version):
+    """Few boxes are known at the start, as in a deployment that is under way."""
+    random, rollout, member_ids = Random(version), None, set()
+    stages = sorted(random.sample(range(1, 34), 4))
+    for index, known_count in enumerate(sorted(random.sample(range(2, 300), 4))):
+        known_ids = BOX_IDS[: known_count if index else 2]
+        boxes = FleetBoxes(known_ids, random.sample(known_ids, 2), [])
+        rollout = start_stage(rollout or create_rollout(version, "", stages, boxes), index, boxes)
+        earlier_ids, member_ids = member_ids, set(filter(rollout.includes_box, BOX_IDS))
+        assert earlier_ids <= member_ids <= set(known_ids)
+        assert not member_ids.isdisjoint(boxes.reporting_ids)
+        share_count = len(known_ids) * stages[index] // 100
+        assert share_count <= len(member_ids) <= max(share_count, len(earlier_ids) + 1)
+
+
+@pytest.mark.parametrize("version", range(1, 6))
+def test_large_stage_has_a_short_record_and_admits_later_boxes_within_its_share(version):
+    box_ids = [f"box-{index}" for index in range(6000)]
+    rollout = create_rollout(version, "", (50,), FleetBoxes(box_ids, box_ids, []))
+    assert sum(map(rollout.includes_box, box_ids)) == 3000
+    assert len(rollout.added_positions) < 150
+    assert rollout.position_max <= POSITION_COUNT / 2
 
 
 def count_all_outcomes(canary, rule="product"):
@@ -80,12 +106,12 @@ def test_one_faulty_member_of_three_withdraws_nothing_with_few_labels(faulty_cou
     assert assess_canary(counts, ["task"], 3).verdict == expected
 
 
-def run_stage(fleet, report_count, member_changes, frozen=False, stages=(1, 100)):
+def run_stage(fleet, report_count, member_changes, frozen=False, stages=(1, 100), **fields):
     """`member_changes` gives the changes to a report of box-0, which serves the canary."""
     model = ModelPointer(
         5, create_digest(5), None, (VariantPointer(1, 5, create_digest(6), None, True),)
     )
-    rollout = Rollout(version=5, digest=create_digest(6), stages=stages, box_count=1)
+    rollout = Rollout(version=5, digest=create_digest(6), stages=stages, box_count=1, **fields)
     for uptime_s in range(10, 10 * report_count + 1, 10):
         fleet.now_s += 10
         counts = {"model_labelled": (4 * uptime_s, 0), "model_wrong": (uptime_s, 0)}
@@ -117,6 +143,30 @@ DRIFT = DriftStatus(cameras=(CameraStatus("front", "drifted", 1),))
 def test_verdict_follows_from_the_reports(fleet, member_changes, expected):
     canary = run_stage(fleet, 14, member_changes)
     assert (canary.status.verdict, canary.is_due) == (expected, expected != "undecided")
+
+
+@pytest.mark.parametrize(
+    ("gate_error", "error", "expected"),
+    [
+        (0.1, 1.0, "worse"),
+        (0.1, 0.2, "undecided"),
+        (0.2, 0.2, "passed"),
+        (None, 1.0, "undecided"),
+        (None, 0.0, "passed"),
+    ],
+)
+def test_task_that_only_the_canary_has_is_compared_with_the_gate(
+    fleet, gate_error, error, expected
+):
+    fleet.monitor.known_task_names += ("ramp",)
+
+    def add_labels(t):
+        counts = (4 * t, 0, 10 * t), (t, 0, round(10 * t * error))
+        return {"fields": dict(zip(("model_labelled", "model_wrong"), counts, strict=True))}
+
+    status = run_stage(fleet, 14, add_labels, gate_error_rates=(0.25, None, gate_error)).status
+    assert status.verdict == expected
+    assert ("ramp error" in status.reason) == (expected != "passed")
 
 
 @pytest.mark.parametrize(("report_count", "expected"), [(2, "worse"), (9, "undecided")])

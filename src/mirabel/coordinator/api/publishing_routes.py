@@ -6,6 +6,12 @@ from aiohttp import hdrs, web
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import PositiveInt
+from mirabel.coordinator.api.change_checks import (
+    create_change_check,
+    create_rollout_check,
+    describe_old_boxes,
+    measure_usage,
+)
 from mirabel.coordinator.api.command_leases import read_command_body
 from mirabel.coordinator.api.privacy_routes import list_active_box_ids
 from mirabel.coordinator.api.replies import (
@@ -22,16 +28,14 @@ from mirabel.coordinator.protocol.records import StoredModel
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
-    DETECTION_FORMAT,
     INT8_METADATA,
     decode_description,
     decode_metadata,
 )
-from mirabel.learning.model.quality import Assessment
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import GateData, Publication
-from mirabel.wire.rollouts import ROLLOUT_TAG, parse_stages
+from mirabel.wire.rollouts import parse_stages
 
 
 class PublishingRoutes:
@@ -74,6 +78,7 @@ class PublishingRoutes:
             parse_precondition(request),
             self._create_check(request, allows_int8=INT8_METADATA.items() <= metadata.items()),
             plan,
+            measure_usage(self._node),
         )
         publication = await self._describe_publication("publish", tag, note)
         return create_command_reply(request, publication, (await self._read_known_spec()).tasks)
@@ -98,19 +103,15 @@ class PublishingRoutes:
         return create_json_reply(self._node.get_fleet_state())
 
     async def _check_rollback_format(self, version: int) -> None:
-        """Refuse to restore a stable or canary detection task to boxes that cannot load it."""
+        """Refuse to restore a detection task to boxes that cannot load it."""
         head, _ = await self._replica.head_store.read_existing_head()
         old = (await self._replica.archive.read_catalog(head)).find_version(version)
         details = await self._replica.versions.read_details(head.current)
         tasks = self._node.aggregator.get_model(details.tasks).spec.tasks
         if old is None or any(task.kind == "detection" for task in tasks):
             return
-        canaries = {
-            x.canary_tag: x for x in old.variants if x.canary_tag not in (None, ROLLOUT_TAG)
-        }
-        for tag, model in ((None, old), *canaries.items()):
-            if (defect := self._describe_old_boxes(tag)) and await self._has_detection_task(model):
-                raise CommandRefusedError(f"{defect}, or pass --force to go ahead")
+        if (defect := describe_old_boxes(self._node)) and await self._has_detection_task(old):
+            raise CommandRefusedError(f"{defect}, or pass --force to go ahead")
 
     async def _has_detection_task(self, model: StoredModel) -> bool:
         content = await self._replica.archive.read_blob(model.model)
@@ -120,11 +121,13 @@ class PublishingRoutes:
     async def _post_rollout_step(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         operations, precondition = self._replica.operations, parse_precondition(request)
+        expected = request.query.get("from")
         if request.match_info["action"] == "advance":
-            boxes = self._node.monitor.list_boxes()
-            await operations.advance_rollout(boxes, precondition, request.query.get("from"))
+            boxes, check = self._node.monitor.list_boxes(), create_rollout_check(self._node)
+            await operations.advance_rollout(boxes, precondition, check, expected)
         else:
-            await operations.withdraw_canary(precondition)
+            version = None if expected is None else parse_parameter("from", expected, PositiveInt)
+            await operations.withdraw_canary(precondition, expected_version=version)
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_gate_data(self, request: web.Request) -> web.Response:
@@ -166,51 +169,13 @@ class PublishingRoutes:
         )
 
     def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
-        is_forced, tag = _parse_force(request), _parse_canary_tag(request)
-
-        def check_change(assessment: Assessment) -> None:
-            if assessment.adopts_detection and (defect := self._describe_old_boxes(tag)):
-                defect += ", or publish to a --canary"
-                assessment = assessment._replace(defects=[*assessment.defects, defect])
-            _check_assessment(is_forced, allows_int8, assessment)
-
-        return check_change
-
-    def _describe_old_boxes(self, tag: str | None) -> str | None:
-        """Describe those that would be offered a detection task, and cannot load it."""
-        telemetry, entries = self._node.monitor.telemetry, self._node.registry.entries
-        name, _, value = (tag or "").partition("=")
-        box_ids = [
-            box_id
-            for box_id in list_active_box_ids(self._node)
-            if not tag or (box_id in entries and entries[box_id].tags.get(name) == value)
-            if (report := telemetry.get_report(telemetry.indices[box_id]))
-            and report.model_format < DETECTION_FORMAT
-        ]
-        if not box_ids:
-            return None
-        return (
-            f"boxes of an older release ({len(box_ids):,}, such as {min(box_ids)}) cannot load a "
-            "detection task, so they would serve their present version until they restart, and "
-            "then none; upgrade them first"
-        )
+        remedy = None if _parse_force(request) else "pass --force to go ahead"
+        return create_change_check(self._node, remedy, _parse_canary_tag(request), allows_int8)
 
     async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()
         catalog = await self._replica.archive.read_catalog(head)
         return self._node.aggregator.get_model(catalog.known_tasks).spec
-
-
-def _check_assessment(is_forced: bool, allows_int8: bool, assessment: Assessment) -> None:
-    """One refusal lists every cause, because `force` overrides them all."""
-    causes = list(assessment.defects)
-    if assessment.adopts_int8 and not allows_int8:
-        causes.append(
-            "the model is in INT8 and the stable model in float32 (choose either with "
-            "`mirabel fit --precision`)"
-        )
-    if causes and not is_forced:
-        raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
 
 
 def _parse_force(request: web.Request) -> bool:

@@ -49,10 +49,12 @@ def create_box_pointer(
                 )
             )
     founded = (key for key, item in visible.items() if box_id in item.assigned_box_ids)
+    # A canary has a high number only in a fleet with no box of 0.4.0.
+    further = tuple(x for x in variants if x.variant > COMMON_VARIANT_COUNT and not x.canary)
     return replace(
         version.pointer,
-        variants=tuple(item for item in variants if item.variant <= COMMON_VARIANT_COUNT),
-        further_variants=tuple(item for item in variants if item.variant > COMMON_VARIANT_COUNT),
+        variants=tuple(item for item in variants if item not in further),
+        further_variants=further,
         assigned_variant=canary or next(founded, None),
         error_rates=table.error_rates,
         class_mix=table.class_mix,

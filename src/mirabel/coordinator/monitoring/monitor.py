@@ -208,7 +208,8 @@ class FleetMonitor:
                 self.task_names = tuple(own_status.task_weights)
                 self.set_task_count(len(self.task_names))
             if own_status.fleet:
-                self.canary.observe_fleet(own_status.fleet, self.task_names, now_s)
+                names = max(self.task_names, self.known_task_names, key=len)
+                self.canary.observe_fleet(own_status.fleet, names, now_s)
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
             telemetry = self.telemetry
             telemetry.expire_boxes(now_s)

@@ -27,7 +27,13 @@ from mirabel.coordinator.monitoring.report_batches import (
     is_older,
     measure_report,
 )
-from mirabel.coordinator.rollouts.evidence import Counts, Trial, add_evidence, create_counts
+from mirabel.coordinator.rollouts.evidence import (
+    FIRST_TASK,
+    Counts,
+    Trial,
+    add_evidence,
+    create_counts,
+)
 from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, HELD_FIELD_COUNT
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Report
@@ -143,6 +149,13 @@ class FleetTelemetry:
         self._held_demand = np.zeros((len(rates), HELD_FIELD_COUNT * task_count))
         self._demand = np.zeros((DEMAND_FIELD_COUNT, task_count))
 
+    def widen_model_counts(self, task_count: int) -> None:
+        """Make room for the tasks that only a canary has."""
+        counts = self._model_counts
+        if counts.shape[1] < FIRST_TASK + task_count:
+            self._model_counts = create_counts(len(counts), task_count)
+            self._model_counts[:, : counts.shape[1]] = counts
+
     def find_indices(self, box_ids: Collection[str]) -> Indices:
         """Return -1 for an unknown box."""
         found = map(self.indices.get, box_ids, itertools.repeat(-1))
@@ -232,7 +245,8 @@ class FleetTelemetry:
         records["unsampled_s"][is_new] = np.where(np.isfinite(elapsed_s), elapsed_s, 0)[is_new]
         self._add_demand(indices[has_demand], batch.counts[has_demand, width:])
         previous = records["status"]
-        add_evidence(self._model_counts, indices, batch, previous, self.trial)
+        task_count = self.settings.task_count
+        add_evidence(self._model_counts, indices, batch, previous, self.trial, task_count)
         has_news = ~records["is_active"] | (statuses["has_alarm"] != previous["has_alarm"])
         alarms = statuses["has_alarm"][has_news].tolist()
         self._alarms += zip(batch.box_ids[has_news].tolist(), alarms, strict=True)

@@ -20,6 +20,8 @@ from mirabel.coordinator.protocol.commits import (
 )
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import (
+    NO_USAGE,
+    VariantUsage,
     add_canary,
     end_rollout,
     merge_tasks,
@@ -180,7 +182,6 @@ class Operations:
             details = await self.versions.read_details(old)
             current = await self.versions.read_details(head.current)
             table = restore_table(details.table, current.table, head.current.version + 1)
-            table = remove_canary(table, ROLLOUT_TAG)  # its rollout has ended, or ends now
             references = (table.gate_reference, current.table.gate_reference)
             if catalog.gate_data and len({item.data_digest for item in references if item}) > 1:
                 table = replace(table, gate_reference=None)  # it describes replaced data
@@ -199,6 +200,7 @@ class Operations:
         precondition: Precondition = NO_PRECONDITION,
         check_change: CheckChange = _allow_change,
         plan: RolloutPlan | None = None,
+        usage: VariantUsage = NO_USAGE,
     ) -> str | None:
         """Commit a model as the only one of a new version, or as a canary beside the others.
 
@@ -218,11 +220,27 @@ class Operations:
             if canary_tag is None:
                 return _replace_models("publish", model, candidate)
             current = await self.versions.read_details(head.current)
-            variant, table = add_canary(current.table, canary_tag, head.current.version + 1)
-            rollout = None
+            version, assessment, rollout = head.current.version + 1, candidate.assessment, None
+            variant, table = add_canary(current.table, canary_tag, version, usage)
+            is_taken = any(
+                x.variant == variant and not x.canary_tag for x in current.table.variants
+            )
+            if is_taken and (box_count := usage.box_counts.get(variant)):
+                defect = (
+                    f"the canary would evict variant {variant}, which boxes serve ({box_count})"
+                )
+                assessment = assessment._replace(defects=[*assessment.defects, defect])
+                candidate = candidate._replace(assessment=assessment)
             if plan:
-                version, digest = head.current.version + 1, model.model.digest
-                rollout = await asyncio.to_thread(create_rollout, version, digest, *plan)
+                digest, accuracies = model.model.digest, assessment.accuracies
+                names = self.aggregator.list_task_names(candidate.architecture.tasks)
+                rollout = replace(
+                    await asyncio.to_thread(create_rollout, version, digest, *plan),
+                    gate_error_rates=tuple(
+                        round(1 - accuracies[name], 3) if name in accuracies else None
+                        for name in names
+                    ),
+                )
             return _NewVersion(
                 f"publish of variant {variant} for {canary_tag}",
                 head.current.models | {variant: model},
@@ -256,12 +274,17 @@ class Operations:
                 candidates[key] = await self._measure_candidate(base, files)
             reason = f"promote of variant {canary.variant}"
             new = _replace_models(reason, _remove_delta(canary), candidates[key])
-            return new._replace(rollout=end_rollout(head.rollout, "completed", "every box has it"))
+            outcome = f"its model is version {head.current.version + 1}"
+            return new._replace(rollout=end_rollout(head.rollout, "completed", outcome))
 
         await self._commit_version(precondition, check_change, plan_version)
 
     async def advance_rollout(
-        self, boxes: FleetBoxes, precondition: Precondition, expected_stage: str | None = None
+        self,
+        boxes: FleetBoxes,
+        precondition: Precondition,
+        check_change: CheckChange,
+        expected_stage: str | None = None,
     ) -> None:
         """Start the next stage within the open round. A stage of 100% is a promotion.
 
@@ -282,7 +305,7 @@ class Operations:
                 f"the rollout is at {rollout.format_stage()}; `promote` gives every box the model"
             )
         if rollout.stages[rollout.stage_index + 1] == 100:
-            return await self.promote_canary(precondition)
+            return await self.promote_canary(precondition, check_change)
         advanced = await asyncio.to_thread(start_stage, rollout, rollout.stage_index + 1, boxes)
 
         async def swap_stage(head: Head, revision: int) -> bool:
@@ -290,17 +313,28 @@ class Operations:
 
         return await self._run_command(precondition, swap_stage)
 
-    async def withdraw_canary(self, precondition: Precondition, defect: str | None = None) -> None:
+    async def withdraw_canary(
+        self,
+        precondition: Precondition,
+        defect: str | None = None,
+        expected_version: int | None = None,
+    ) -> None:
         """Commit the current models without the canary. The operator gives no `defect`.
 
         If a rollout has withdrawn itself, the operator's command ends the warning about that.
+        `expected_version` published the canary that the operator saw.
         """
         head, _ = await self.committer.store.read_existing_head()
         if not precondition.check_revision(head.command_count, head.last_command_id):
             return None
         precondition = precondition._replace(revision=head.command_count)
-        tag = next((item.canary_tag for item in head.current.variants if item.canary_tag), None)
-        if tag is None:
+        canary = next((item for item in head.current.variants if item.canary_tag), None)
+        if canary and expected_version not in (None, canary.created_version):
+            raise CommandRefusedError(
+                f"the model of version {expected_version} is no longer the canary; version "
+                f"{canary.created_version} published the present one"
+            )
+        if canary is None:
             if head.rollout is None or head.rollout.state != "withdrawn":
                 raise CommandRefusedError(f"version {head.current.version} has no canary")
             aborted = replace(head.rollout, state="aborted")
@@ -315,7 +349,7 @@ class Operations:
             return _NewVersion(
                 f"withdrawal of the canary: {defect or 'aborted by the operator'}",
                 head.current.models,
-                replace(details, table=remove_canary(details.table, tag)),
+                replace(details, table=remove_canary(details.table)),
                 rollout=end_rollout(head.rollout, "withdrawn", defect) if defect else None,
                 keeps_models=True,
             )

@@ -1,19 +1,37 @@
 """What a rollback or a publish does to a version's variants and to the fleet's tasks."""
 
+from collections.abc import Mapping
 from itertools import zip_longest
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.records import Tasks
 from mirabel.coordinator.rounds.commands import CommandRefusedError
-from mirabel.learning.exchange.variants import COMMON_VARIANT_COUNT, Variant, VariantTable
+from mirabel.learning.exchange.variants import (
+    COMMON_VARIANT_COUNT,
+    VARIANT_COUNT_MAX,
+    Variant,
+    VariantTable,
+)
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.learning.variants.lifecycle import advance_variants
-from mirabel.wire.rollouts import Rollout, RolloutState
+from mirabel.wire.rollouts import ROLLOUT_TAG, Rollout, RolloutState
+
+
+class VariantUsage(NamedTuple):
+    box_counts: Mapping[int, int]  # by the variant that they serve
+    has_old_box: bool  # a box of 0.4.0 cannot serve a number above `COMMON_VARIANT_COUNT`
+
+
+NO_USAGE = VariantUsage({}, has_old_box=True)
 
 
 def restore_table(old: VariantTable, current: VariantTable, version: int) -> VariantTable:
-    """Return the table of `version`, which rolls back from `current` to `old`."""
+    """Return the table of `version`, which rolls back from `current` to `old`.
+
+    It revives no canary that has ended, and ends that of a rollout.
+    """
     identities = {(item.variant, item.created_version) for item in current.variants}
     variants = tuple(
         replace(
@@ -29,6 +47,8 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
             origin=None,  # a later `created_version` could link it to another variant
         )
         for item in old.variants
+        if item.canary_tag != ROLLOUT_TAG
+        if item.canary_tag is None or (item.variant, item.created_version) in identities
     )
     if (reference := old.gate_reference) is not None:
         reference = replace(
@@ -37,29 +57,30 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
     return VariantTable(variants, reference)
 
 
-def add_canary(table: VariantTable, tag: str, version: int) -> tuple[int, VariantTable]:
+def add_canary(
+    table: VariantTable, tag: str, version: int, usage: VariantUsage = NO_USAGE
+) -> tuple[int, VariantTable]:
     """Return the canary's number and the table of `version`.
 
-    It replaces an earlier canary, or takes a free number, or evicts the variant in least use.
+    It replaces an earlier canary. It takes a free number, or else evicts the variant in least use.
     """
-    variants = {item.variant: item for item in advance_variants(table.variants, ())}
+    variants = {item.variant: item for item in remove_canary(table).variants}
 
-    def rank_number(number: int) -> tuple[bool, bool, int, int]:
-        item = variants.get(number)
-        if item is None:
-            return True, False, 0, 0
-        return item.canary_tag is None, True, item.trained_version, item.contributor_count
+    def rank_number(number: int) -> tuple[int, ...]:
+        if (item := variants.get(number)) is None:
+            return ()
+        return usage.box_counts.get(number, 0), item.trained_version, item.contributor_count
 
-    number = min(range(1, COMMON_VARIANT_COUNT + 1), key=rank_number)
+    number_max = COMMON_VARIANT_COUNT if usage.has_old_box else VARIANT_COUNT_MAX
+    number = min(range(1, number_max + 1), key=rank_number)
     variants[number] = Variant(
         variant=number, created_version=version, trained_version=version, canary_tag=tag
     )
     return number, replace(table, variants=tuple(variants[key] for key in sorted(variants)))
 
 
-def remove_canary(table: VariantTable, tag: str) -> VariantTable:
-    """Return `table` without the canary that has `tag`, if it has one."""
-    variants = (item for item in table.variants if item.canary_tag != tag)
+def remove_canary(table: VariantTable) -> VariantTable:
+    variants = (item for item in table.variants if item.canary_tag is None)
     return replace(table, variants=advance_variants(variants, ()))
 
 

@@ -6,10 +6,11 @@ journal/staged-rollouts.md has the alternatives, and the simulation that set the
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mirabel.coordinator.rollouts.evidence import (
@@ -37,6 +38,7 @@ FAULT_MARGIN = 0.3  # a box that was this far above the others is no evidence ab
 OTHER_BOX_COUNT_MAX = 2000  # a sample bounds the time on the event loop
 TASK_SHARE_MIN = 0.1  # a task with less of the labels can stop a stage, but need not pass
 _NO_ROWS = np.zeros((0, 7))
+_EXACT_COUNT = 1e9  # the observations of a rate that has no sampling error
 
 
 class Metric(NamedTuple):
@@ -61,13 +63,23 @@ class _Estimate(NamedTuple):
     sampling_error: float  # the part that more observations on the same boxes would remove
 
 
-def assess_canary(counts: Counts, task_names: Sequence[str], box_count: int) -> CanaryStatus:
-    """`counts` is the table of `evidence`. `box_count` is passed through."""
+def assess_canary(
+    counts: Counts,
+    task_names: Sequence[str],
+    box_count: int,
+    new_tasks: Mapping[int, float | None] | None = None,
+) -> CanaryStatus:
+    """`counts` is the table of `evidence`. `box_count` is passed through.
+
+    `new_tasks` has, by the index of each task that the stable model lacks, the canary's error on
+    the gate's data. That stands in for other boxes.
+    """
+    gate_rates = {FIRST_TASK + index: rate for index, rate in (new_tasks or {}).items()}
     metrics = [("failed loads", LOAD), ("refusals", REFUSAL)]
     metrics += [(f"{name} error", ERROR) for name in task_names[: counts.shape[1] - FIRST_TASK]]
     is_member = counts[:, :, CANARY, COUNT].sum(axis=1) > 0
     results = [
-        _compare_rates(name, metric, counts[:, index], is_member)
+        _compare_rates(name, metric, counts[:, index], is_member, gate_rates.get(index))
         for index, (name, metric) in enumerate(metrics)
     ]
     comparisons = [item for item, _ in results]
@@ -92,9 +104,8 @@ def assess_canary(counts: Counts, task_names: Sequence[str], box_count: int) -> 
         reason = "too little evidence: " + "; ".join(
             _format_rates(comparisons[index]) for index in undecided
         )
-    return CanaryStatus(
-        verdict=verdict, reason=reason, box_count=box_count, comparisons=tuple(comparisons)
-    )
+    shown = tuple(x for index, x in enumerate(comparisons) if x.count or index not in gate_rates)
+    return CanaryStatus(verdict=verdict, reason=reason, box_count=box_count, comparisons=shown)
 
 
 def find_informative(counts: Counts) -> NDArray[np.bool_]:
@@ -116,11 +127,17 @@ def _format_rates(item: Comparison) -> str:
         f"no {unit}" if rate is None else f"{rate:.1%} of {count:,} {unit}"
         for rate, count in ((item.rate, item.count), (item.other_rate, item.other_count))
     )
+    if item.other_rate is not None and not item.other_count:
+        return f"{item.name} {canary}, against {item.other_rate:.1%} on the gate's data"
     return f"{item.name} {canary}, against {others} on comparable boxes"
 
 
 def _compare_rates(
-    name: str, metric: Metric, counts: Counts, is_member: NDArray[np.bool_]
+    name: str,
+    metric: Metric,
+    counts: Counts,
+    is_member: NDArray[np.bool_],
+    gate_rate: float | None,
 ) -> tuple[Comparison, bool]:
     """Also return whether the canary seems worse, if not clearly."""
 
@@ -132,6 +149,8 @@ def _compare_rates(
     members = np.stack([members[:, EARLIER] + members[:, STABLE_MODEL], members[:, CANARY]], 1)
     others = sample_boxes(~is_member & (counts[:, STABLE_MODEL, COUNT] > 0))[:, :CANARY]
     earlier = sample_boxes((counts[:, EARLIER, COUNT] > 0) & metric.accepts_earlier)[:, EARLIER]
+    if gate_rate is not None:  # as one box, with ordinary cameras and no sampling error
+        others = np.array([[[0, 0, 0], [_EXACT_COUNT, gate_rate * _EXACT_COUNT, _EXACT_COUNT]]])
     rows, is_compared = _measure_members(metric, members, others, earlier)
     verdict: Verdict = "undecided"
     is_suspect = False
@@ -149,6 +168,8 @@ def _compare_rates(
         # Too few for a verdict, but a rare task's few wrong answers must still stop a stage.
         stable = counts[:, :CANARY].sum(axis=(0, 1), dtype=float)
         rate = (stable[BAD] + 1) / (stable[COUNT] + 2)
+        if gate_rate is not None or not stable[COUNT]:
+            rate = min(max(gate_rate or 0.0, 0.01), 0.99)
         sampling_error = math.sqrt(rate * (1 - rate) / canary[COUNT])
         is_suspect = canary[BAD] / canary[COUNT] - rate > max(metric.margin, 2 * sampling_error)
     comparison = Comparison(
@@ -159,6 +180,8 @@ def _compare_rates(
         other_count=int(other[COUNT]),
         other_rate=float(other[BAD] / other[COUNT]) if other[COUNT] else None,
     )
+    if gate_rate is not None:
+        comparison = replace(comparison, other_count=0, other_rate=gate_rate)
     return comparison, is_suspect
 
 
@@ -184,7 +207,7 @@ def _measure_members(
         if not len(controls):
             if _compute_rate(group[:, 1]) >= metric.margin:
                 continue  # their conditions may explain it
-            controls = np.array([[[0, 0, 0], [1e9, 0, 0]]], float)  # no rate is below zero
+            controls = np.array([[[0, 0, 0], [_EXACT_COUNT, 0, 0]]], float)  # no rate is below zero
         groups.append(_measure_group(metric, group, controls, level))
     return np.concatenate([_NO_ROWS, *groups]), is_compared
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 
+from mirabel.coordinator.api.change_checks import create_rollout_check
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S, Node
 from mirabel.coordinator.protocol.messages import UnavailableError
@@ -45,5 +46,10 @@ async def _apply_verdict(node: Node) -> None:
         await operations.withdraw_canary(precondition, status.reason)
         logger.warning("rollout_withdrawn", extra=details)
     elif not head.frozen:
-        await operations.advance_rollout(monitor.list_boxes(), precondition)
+        try:
+            check_change = create_rollout_check(node)
+            await operations.advance_rollout(monitor.list_boxes(), precondition, check_change)
+        except CommandRefusedError as error:
+            monitor.canary.record_refusal(str(error), monitor.clock())
+            raise
         logger.info("rollout_advanced", extra=details)

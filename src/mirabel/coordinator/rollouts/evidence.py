@@ -61,8 +61,12 @@ def add_evidence(
     batch: ReportBatch,
     previous: Table,
     trial: Trial | None,
+    task_count: int,
 ) -> None:
-    """`indices` and `previous` have the index and the last status of each box of `batch`."""
+    """`indices` and `previous` have the index and the last status of each box of `batch`.
+
+    `task_count` is the stable model's. `counts` also has the tasks that a canary adds.
+    """
 
     def find_periods(versions: NDArray[np.int64], variants: NDArray[np.int64]) -> NDArray[np.intp]:
         if trial is None:
@@ -80,7 +84,6 @@ def add_evidence(
     # An interval with a swap between the two, or with a boot, describes neither model.
     is_whole = periods == find_periods(previous["version"], previous["variant"])
     is_whole &= is_new & (previous["version"] > 0) & (batch.rows["baseline"] > 0)
-    task_count = counts.shape[1] - FIRST_TASK
     usage = batch.counts[:, BOX_COUNTER_COUNT : BOX_COUNTER_COUNT + TASK_COUNTER_COUNT * task_count]
     offered, refused = (usage[:, start::TASK_COUNTER_COUNT].sum(axis=1) for start in (0, 1))
     refused = np.minimum(refused + batch.counts[:, BOX_COUNTER_COUNT - 1], offered)  # or late
@@ -90,7 +93,8 @@ def add_evidence(
 
     rows, versions, variants, task_indices, labelled, wrong = batch.labels.T
     periods = find_periods(versions, variants)
-    is_used = ((periods == CANARY) | (variants == STABLE)) & (task_indices < task_count)
+    is_used = (periods == CANARY) | ((variants == STABLE) & (task_indices < task_count))
+    is_used &= FIRST_TASK + task_indices < counts.shape[1]
     if trial is not None:
         periods[versions < trial.created_version] = EARLIER
     is_unusual = statuses["camera_counts"][rows][:, _UNUSUAL_CAMERAS].any(axis=1)

@@ -6,10 +6,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from mirabel.coordinator.rounds.commands import CommandRefusedError
-from mirabel.wire.rollouts import Rollout, compute_position
+from mirabel.wire.rollouts import POSITION_COUNT, Rollout, compute_position
 
 ORDER_COUNT_MAX = 64  # that a new rollout tries
 INFORMATIVE_COUNT = 3  # a first stage should have this many boxes that can judge a model
+LISTED_COUNT_MAX = 100  # the record of a larger stage has a range of positions
 
 
 class FleetBoxes(NamedTuple):
@@ -38,27 +39,32 @@ def create_rollout(
 def start_stage(rollout: Rollout, stage_index: int, boxes: FleetBoxes) -> Rollout:
     """Silent boxes count too, or a stage that began at night would grow with the morning's fleet.
 
-    At least one member reports.
+    At least one member reports. A box that becomes known later is no member of a small stage, and
+    one of a large stage with at most the probability of its share.
     """
     if not boxes.reporting_ids:
         raise CommandRefusedError("no box reports, so a stage would have no box to serve the model")
+    percentage, position_max = rollout.stages[stage_index], rollout.position_max
     positions = {key: compute_position(rollout.salt, key) for key in boxes.known_ids}
-    position_max = sorted(positions.values())[
-        _count_members(rollout.stages[stage_index], boxes) - 1
-    ]
-    position_max, added = max(position_max, rollout.position_max), rollout.added_positions
-    reporting = [positions[key] for key in boxes.reporting_ids]
-    box_count = sum(position <= position_max or position in added for position in reporting)
+    known, reporting = set(positions.values()), {positions[key] for key in boxes.reporting_ids}
+    members = {x for x in known if x <= position_max} | known.intersection(rollout.added_positions)
+    added = sorted(known - members)[: max(_count_members(percentage, boxes) - len(members), 0)]
+    if reporting.isdisjoint((*members, *added)):
+        added[-1:] = [min(reporting)]
+    members.update(added)
+    if len(members) > LISTED_COUNT_MAX:
+        share_end = int(POSITION_COUNT * percentage / 100)
+        position_max = max(position_max, min({share_end, *known - members}) - 1)
+    listed = sorted(x for x in members.union(rollout.added_positions) if x > position_max)
     return replace(
         rollout,
         stage_index=stage_index,
         position_max=position_max,
-        added_positions=added if box_count else (*added, min(reporting)),
-        box_count=max(box_count, 1),
+        added_positions=tuple(listed),
+        box_count=len(members & reporting),
     )
 
 
 def _count_members(percentage: float, boxes: FleetBoxes) -> int:
-    """One box stays outside, unless the fleet has no other."""
-    count = math.ceil(round(len(boxes.known_ids) * percentage / 100, 6))
-    return max(min(count, len(boxes.known_ids) - 1), 1)
+    """Only a stage of one box may exceed its share."""
+    return max(math.floor(round(len(boxes.known_ids) * percentage / 100, 6)), 1)

@@ -33,23 +33,42 @@ class CanaryWatch:
         self.status: CanaryStatus | None = None  # of `telemetry.trial`
         self._worse_since_s = math.inf
         self.is_due = False  # whether a rollout should act on that verdict now
+        self._refusal: str | None = None  # of the last attempt to advance
+        self._refused_s = -math.inf
+
+    def record_refusal(self, reason: str, now_s: float) -> None:
+        """Show why the rollout did not advance, and try again after a round period."""
+        self._refusal, self._refused_s, self.is_due = reason, now_s, False
+        if self.status:
+            self.status = replace(self.status, waiting_reason=reason)
 
     def observe_fleet(self, fleet: FleetState, task_names: tuple[str, ...], now_s: float) -> None:
+        """`task_names` are the stable model's, followed by those that other models have had."""
         telemetry, trial = self._telemetry, find_trial(fleet)
+        telemetry.widen_model_counts(len(task_names))
         is_period_over = now_s - self._period_start_s >= self._round_period_s
         if trial != telemetry.trial or (trial is None and is_period_over):
             start_period(telemetry.model_counts)
             telemetry.trial, self._period_start_s, is_period_over = trial, now_s, False
             self.status, self.is_due, self._assessed_s = None, False, -math.inf
-            self._worse_since_s = math.inf
+            self._worse_since_s, self._refused_s = math.inf, -math.inf
         if trial is None or now_s - self._assessed_s < self._interval_s:
             return
         statuses = telemetry.statuses
         is_serving: Mask = telemetry.find_reporting(now_s) & (statuses["variant"] == trial.variant)
         is_serving &= statuses["version"] >= trial.created_version
-        status = assess_canary(telemetry.model_counts, task_names, int(is_serving.sum()))
-        if fleet.rollout and fleet.rollout.is_running and status.verdict != "worse":
-            reason = _find_waiting_reason(fleet.rollout, status, fleet.frozen)
+        rollout = fleet.rollout if fleet.rollout and fleet.rollout.is_running else None
+        rates = dict(enumerate(rollout.gate_error_rates if rollout else ()))
+        new_tasks = range(telemetry.settings.task_count, len(task_names))
+        status = assess_canary(
+            telemetry.model_counts,
+            task_names,
+            int(is_serving.sum()),
+            {index: rates.get(index) for index in new_tasks},
+        )
+        if rollout and status.verdict != "worse":
+            refusal = self._refusal if now_s - self._refused_s < self._round_period_s else None
+            reason = _find_waiting_reason(rollout, status, fleet.frozen) or refusal
             status = replace(status, waiting_reason=reason)
         self.status, self._assessed_s = status, now_s
         if status.verdict == "worse":

@@ -256,7 +256,7 @@ getElement("camera").append(...Object.keys(CAMERA_STATE_COLORS).map((value) => c
 getElement("search").oninput = getElement("variant").oninput = getElement("box-filter").onchange = refreshBoxes;
 getElement("freeze").onclick = () => (snapshot.state?.frozen ? resumeRounds() : freezeRounds());
 getElement("advance").onclick = () => advanceRollout(snapshot.state.rollout);
-getElement("abort").onclick = abortRollout;
+getElement("abort").onclick = () => abortRollout(snapshot.state.model.variants.find(({ canary }) => canary));
 addEventListener("click", ({ target }) => ACTIONS[target.dataset?.action]?.(target.value));
 addEventListener("resize", () => snapshot && drawPage());
 // A hidden page does not poll, and a request can hang: neither may leave old figures looking live.

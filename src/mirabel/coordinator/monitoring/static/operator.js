@@ -209,7 +209,7 @@ const resumeRounds = () => runCommand("resume", () => "Commit rounds again?", ()
 
 async function describeRollback(version) {
   const { variants = [] } = await fetchJson(`v1/versions/${version}`);
-  const canaries = variants.filter(({ canary }) => canary).map(({ variant }) => ` It includes canary ${variant}, which the boxes with its tag will serve, unless it is a rollout's.`);
+  const canaries = variants.filter(({ canary }) => canary).map(({ variant }) => ` That is its stable model, and not its canary ${variant}, which stays only if boxes with a tag serve it now.`);
   if (snapshot.state?.rollout?.state === "running") canaries.push(" This aborts the rollout.");
   return `Serve the weights of version ${version} on every box?${canaries.join("")} Training continues from this version unless rounds are frozen.`;
 }

@@ -8,7 +8,7 @@ const formatStage = ({ stage_index, stages }) => `stage ${stage_index + 1} of ${
 
 function describeRollout(rollout, canary) {
   if (rollout && rollout.state !== "running" && !canary) {
-    if (rollout.state === "completed") return ["It is completed: every box has the model.", "good"];
+    if (rollout.state === "completed") return [`It is completed: ${rollout.reason}. Version ${rollout.version} has the stable model from before it.`, "good"];
     return [`It was ${rollout.state} at ${formatStage(rollout)}: ${rollout.reason}.`, ROLLOUT_COLORS[rollout.state]];
   }
   if (!canary) return ["This replica has not compared the canary yet.", "muted"];
@@ -35,7 +35,7 @@ function drawRollout({ state, canary }) {
   const rows = (canary?.comparisons ?? []).map(({ name, verdict, rate, count, other_rate, other_count }) => [
     name,
     formatRate(rate, count),
-    formatRate(other_rate, other_count),
+    other_rate === null || other_count ? formatRate(other_rate, other_count) : `${formatPercent(other_rate)} on the gate's data`,
     createBadge(verdict, VERDICT_COLORS[verdict]),
   ]);
   fillTable("comparisons", ["Rate", "On the canary", "On comparable boxes", "Verdict"], rows);
@@ -52,5 +52,9 @@ const advanceRollout = ({ version, stages, stage_index }) =>
     { messageId: "rollout-command-message", durationMaxMs: LONG_COMMAND_DURATION_MAX_MS, query: `&from=${version}.${stage_index}` },
   );
 
-const abortRollout = () =>
-  runCommand("rollout/abort", () => "Return the canary's boxes to the stable model?", () => "The canary is withdrawn.", { messageId: "rollout-command-message" });
+// Another canary may replace it while the question is open.
+const abortRollout = ({ created_version }) =>
+  runCommand("rollout/abort", () => "Return the canary's boxes to the stable model?", () => "The canary is withdrawn.", {
+    messageId: "rollout-command-message",
+    query: `&from=${created_version}`,
+  });
