@@ -81,3 +81,19 @@ async def test_no_statement_has_the_returning_clause_of_sqlite_3_35(tmp_path, mo
     monkeypatch.setattr(sqlite3, "connect", connect_with_trace)
     await write_entries(tmp_path)
     assert statements and "RETURNING" not in " ".join(statements).upper()
+
+
+@pytest.mark.parametrize(
+    ("content", "offset", "mask"),
+    [(b"UNIQUE", 0, 0x80), (b"value BLOB", 0, 1), (b"SQLite", 18, 4), (b"SQLite", 47, 8)],
+    ids=["invalid text", "column name", "write version", "schema format"],
+)
+async def test_damaged_schema_or_header_names_the_remedy(tmp_path, content, offset, mask):
+    await write_entries(tmp_path)
+    path = tmp_path / "closed" / FILE_NAME
+    damaged = bytearray(path.read_bytes())
+    damaged[damaged.index(content) + offset] ^= mask
+    path.write_bytes(damaged)
+    async with open_store(path.parent) as store:
+        with pytest.raises(MetadataUnavailableError, match="restore from a backup"):
+            await store.read_key("third-key")

@@ -7,6 +7,7 @@ separate file before any result depends on it.
 
 import asyncio
 import contextlib
+import os
 import sqlite3
 import zlib
 from collections.abc import Callable, Mapping
@@ -116,8 +117,8 @@ class SqliteStore:
             raise MetadataUnavailableError("the replica is stopping")
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, run_operation)
-        except (sqlite3.Error, OSError) as error:
-            if type(error) is sqlite3.DatabaseError:  # SQLITE_CORRUPT or SQLITE_NOTADB
+        except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
+            if _is_damage(error, self._path):
                 raise DamagedStoreError(self._path, str(error)) from error
             raise MetadataUnavailableError(f"{self._path}: {error}") from error
 
@@ -162,6 +163,17 @@ class SqliteStore:
             write_atomically(self._revision_path, zlib.compress(b"%d" % revision))
             self._on_synced()
             self._recorded_revision = revision
+
+
+def _is_damage(error: Exception, path: Path) -> bool:
+    """The statements are constant, so only a changed schema or row makes one invalid."""
+    if isinstance(error, sqlite3.OperationalError):
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)  # none for invalid UTF-8
+        # A byte of the header can declare a later format, which SQLite only reads.
+        has_wrong_header = code == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK)
+        return code == sqlite3.SQLITE_ERROR or has_wrong_header
+    # `sqlite3` cannot decode a message that quotes a damaged schema.
+    return isinstance(error, sqlite3.DatabaseError | UnicodeDecodeError)
 
 
 def _select_revision(connection: sqlite3.Connection) -> int:
