@@ -40,3 +40,20 @@ def test_run_without_the_counter_invalidates_it(tmp_path):
     ProgressCounter(tmp_path / "data", tmp_path / "progress").mark_recovered()
     ProgressCounter(tmp_path / "data", None)
     assert not ProgressCounter(tmp_path / "data", tmp_path / "progress").is_current
+
+
+def test_outage_of_the_separate_record_voids_no_proof_and_proves_no_old_copy(tmp_path):
+    data_dir, copy_dir, progress_dir = tmp_path / "data", tmp_path / "copy", tmp_path / "progress"
+    ProgressCounter(data_dir, progress_dir).mark_recovered()
+    for _ in range(2):
+        counter = ProgressCounter(data_dir, progress_dir)
+        progress_dir.rename(tmp_path / "unmounted")
+        for _ in range(3):
+            with pytest.raises(FileNotFoundError):
+                counter.advance()
+        (tmp_path / "unmounted").rename(progress_dir)
+        assert ProgressCounter(data_dir, progress_dir).is_current
+    shutil.copytree(data_dir, copy_dir)
+    counter.advance()
+    assert ProgressCounter(data_dir, progress_dir).is_current
+    assert ProgressCounter(copy_dir, progress_dir).is_old

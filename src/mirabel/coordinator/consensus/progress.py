@@ -6,7 +6,7 @@ import threading
 from pathlib import Path
 
 from mirabel.common.files import create_directory, sync_directory, write_atomically
-from mirabel.coordinator.storage.disk import read_if_intact
+from mirabel.coordinator.storage.disk import may_exist, read_if_intact
 
 _RECORD_FORMAT = b"1 %s %020d\n"  # format version, lineage, count
 
@@ -44,12 +44,13 @@ class ProgressCounter:
         """Compare the two records. Call this only before the replica acknowledges anything."""
         local, separate = map(_read_record, self._paths) if self._paths else (None, None)
         self._lineage, self._count = local or (b"", 0)
-        self.has_counted = any(path.exists() for path in self._paths)
+        self._may_records_differ = local != separate
+        self.has_counted = any(map(may_exist, self._paths))
         self.is_rolled_back = bool(
             separate and (self._lineage != separate[0] or self._count < separate[1])
         )
         # Whether the directory is known to lack something. Not even the operator overrides this.
-        self.is_old = self.is_rolled_back or self._incomplete_path.exists()
+        self.is_old = self.is_rolled_back or may_exist(self._incomplete_path)
         self.is_current = bool(separate and not self.is_old and self._count <= separate[1] + 1)
 
     def advance(self) -> None:
@@ -59,12 +60,21 @@ class ProgressCounter:
         with self._lock:
             if not self.is_current:
                 return
+            # The lead must stay at most one. Repeating the count instead would give two writes
+            # one number, so a copy from between them would pass for current.
+            if self._may_records_differ:
+                self._write_count()
             self._count += 1
-            # The data directory goes first, so that a crash in between leaves it current.
-            for path in self._paths:
-                with path.open("r+b", buffering=0) as file:
-                    file.write(_RECORD_FORMAT % (self._lineage, self._count))
-                    os.fdatasync(file)
+            self._write_count()
+
+    def _write_count(self) -> None:
+        self._may_records_differ = True
+        # The data directory goes first, so that a crash in between leaves it current.
+        for path in self._paths:
+            with path.open("r+b", buffering=0) as file:
+                file.write(_RECORD_FORMAT % (self._lineage, self._count))
+                os.fdatasync(file)
+        self._may_records_differ = False
 
     def revoke_lineage(self) -> None:
         """Call this before the store acknowledges anything. It blocks.
@@ -80,7 +90,7 @@ class ProgressCounter:
     def mark_incomplete(self) -> None:
         """Record that the directory was empty or old, until `mark_recovered`. It blocks."""
         with self._lock:
-            if not (self._has_recovered or self._incomplete_path.exists()):
+            if not (self._has_recovered or may_exist(self._incomplete_path)):
                 self.is_current, self.is_old = False, True
                 write_atomically(self._incomplete_path, b"1\n")
 

@@ -2,18 +2,24 @@
 
 import contextlib
 import errno
+import logging
 import os
 import shutil
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Protocol
 
 from mirabel.common.files import Bytes, create_directory, sync_directory, write_atomically
 from mirabel.coordinator.storage.buffers import BLOCK_BYTES
 
+logger = logging.getLogger(__name__)
+
 # Uploads leave this much free, so that the close that frees their space can still be written.
 FREE_BYTES_MIN = 256 << 20
 PROBE_FILE_NAME = "probe"
+# A name whose inode is damaged can be neither deleted nor replaced, so its successor gets this.
+SPARE_SUFFIX = "~"
+SPARE_COUNT_MAX = 8
 
 
 class CorruptDataError(Exception):
@@ -38,6 +44,38 @@ def read_if_intact(path: Path) -> bytes:
         if isinstance(error, FileNotFoundError) or is_media_error(error):
             return b""
         raise
+
+
+def may_exist(path: Path) -> bool:
+    """Like `Path.exists`, which raises if the inode is damaged."""
+    return _is_inode_damaged(path) or path.exists()
+
+
+def _is_inode_damaged(path: Path) -> bool:
+    try:
+        path.stat()
+    except OSError as error:
+        return is_media_error(error)
+    return False
+
+
+def clear_path(path: Path) -> Path:
+    """Delete the directory `path`. Return it, or a free path beside it if damage prevents that."""
+    candidates = [
+        path.with_name(path.name + SPARE_SUFFIX * index) for index in range(SPARE_COUNT_MAX)
+    ]
+    for candidate in candidates[:-1]:
+        try:
+            shutil.rmtree(candidate)
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+            shutil.rmtree(candidate, ignore_errors=True)  # it frees the rest
+            continue
+        return candidate
+    return candidates[-1]
 
 
 def evict_from_cache(path: Path) -> None:
@@ -87,40 +125,75 @@ class DirectoryDisk:
     """
 
     def __init__(self, directory: Path, on_synced: Callable[[], None] = lambda: None) -> None:
-        create_directory(directory)
+        if not may_exist(directory):
+            create_directory(directory)
         self._directory = directory
+        self._spare_paths: dict[str, Path] = {}  # by the name of a file whose inode is damaged
         self._on_synced = on_synced
 
     def list_files(self) -> dict[str, int]:
-        return {path.name: path.stat().st_size for path in self._directory.iterdir()}
+        sizes = {}
+        with _skip_if_damaged(self._directory):
+            for path in sorted(self._directory.iterdir()):
+                with _skip_if_damaged(path):
+                    sizes[name := path.name.rstrip(SPARE_SUFFIX)] = path.stat().st_size
+                    if name != path.name:
+                        self._spare_paths[name] = path
+        return sizes
 
     def read_file(self, name: str) -> bytes:
-        return (self._directory / name).read_bytes()
+        return self._get_path(name).read_bytes()
 
     def evict_file(self, name: str) -> None:
-        evict_from_cache(self._directory / name)
+        evict_from_cache(self._get_path(name))
 
     def replace_file(self, name: str, content: Bytes) -> None:
-        write_atomically(self._directory / name, content)
+        write_atomically(self._find_writable_path(name), content)
         self._on_synced()
 
     def remove_file(self, name: str) -> None:
-        (self._directory / name).unlink(missing_ok=True)
+        self._get_path(name).unlink(missing_ok=True)
+        self._spare_paths.pop(name, None)
 
     def read_blocks(self, name: str, offset: int, size: int) -> Bytes:
-        with (self._directory / name).open("rb", buffering=0) as file:
+        with self._get_path(name).open("rb", buffering=0) as file:
             return os.pread(file.fileno(), size, offset)
 
     def write_probe(self) -> None:
         check_free_space(self._directory)
-        with (self._directory / PROBE_FILE_NAME).open("wb", buffering=0) as file:
+        with self._find_writable_path(PROBE_FILE_NAME).open("wb", buffering=0) as file:
             file.write(bytes(BLOCK_BYTES))
             os.fdatasync(file)
         self._on_synced()
 
     def sync_files(self, names: Iterable[str]) -> None:
         for name in names:
-            with (self._directory / name).open("rb") as file:
+            with _skip_if_damaged(path := self._get_path(name)), path.open("rb") as file:
                 os.fdatasync(file)
-        sync_directory(self._directory)
-        self._on_synced()
+        with _skip_if_damaged(self._directory):
+            sync_directory(self._directory)
+            self._on_synced()
+
+    def _get_path(self, name: str) -> Path:
+        return self._spare_paths.get(name) or self._directory / name
+
+    def _find_writable_path(self, name: str) -> Path:
+        path = self._get_path(name)
+        while len(path.name) < len(name) + SPARE_COUNT_MAX:
+            if not _is_inode_damaged(path):
+                if path.name != name:
+                    self._spare_paths[name] = path
+                return path
+            path = path.with_name(path.name + SPARE_SUFFIX)
+        return self._get_path(name)  # the write reports the error
+
+
+@contextlib.contextmanager
+def _skip_if_damaged(path: Path) -> Iterator[None]:
+    """A skipped file is unlisted or fails its verification, so a peer's copy replaces it."""
+    try:
+        yield
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+        logger.error("file_damaged", extra={"file": str(path), "error": str(error)})
