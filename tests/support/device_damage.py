@@ -1,7 +1,10 @@
-"""Damage that only a read from the device shows."""
+"""Damage to a device that a write through the file system cannot imitate."""
 
 import contextlib
+import errno
+import io
 import os
+from pathlib import Path
 
 
 @contextlib.contextmanager
@@ -17,3 +20,21 @@ def simulate_device_damage(monkeypatch, path):
     with monkeypatch.context() as patch:
         patch.setattr(os, "posix_fadvise", drop_pages)
         yield
+
+
+def damage_inode(monkeypatch, damaged_path):
+    """As on ext4, every lookup of that name fails, so it can be neither deleted nor replaced."""
+
+    def wrap_function(function):
+        def call_unless_damaged(*arguments, dir_fd=None, **options):
+            parent = Path(f"/proc/self/fd/{dir_fd}").readlink() if dir_fd else Path()
+            for item in arguments[:2]:
+                if isinstance(item, str | Path) and (parent / item).is_relative_to(damaged_path):
+                    raise OSError(errno.EBADMSG, "Bad message", str(item))
+            return function(*arguments, **options, **({"dir_fd": dir_fd} if dir_fd else {}))
+
+        return call_unless_damaged
+
+    for name in ("stat", "lstat", "open", "unlink", "replace", "listdir", "mkdir"):
+        monkeypatch.setattr(os, name, wrap_function(getattr(os, name)))
+    monkeypatch.setattr(io, "open", wrap_function(io.open))

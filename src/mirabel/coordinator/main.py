@@ -9,7 +9,6 @@ import os
 from aiohttp import web
 
 from mirabel.common.allocator import use_single_arena
-from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
 from mirabel.coordinator.api.gateway_routes import GatewayRoutes
@@ -36,18 +35,17 @@ from mirabel.coordinator.rounds.deadline import keep_deadline
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.coordinator.storage.backup import seed_from_backup
 from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.coordinator.storage.data_directory import open_replica_directory
 from mirabel.gateway.service import Gateway
 
 logger = logging.getLogger(__name__)
-
-DATA_FORMAT = ("mirabel-coordinator", 1)
 
 
 def run_coordinator(config: CoordinatorConfig) -> None:
     """Run one replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
     use_single_arena()
-    lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
+    lock_descriptor = open_replica_directory(config.data_dir)
     reduce_garbage_collection()
     try:
         run_until_signal(serve_replica(config))

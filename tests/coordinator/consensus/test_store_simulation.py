@@ -15,9 +15,9 @@ EXPOSING_CASES = SCHEDULES | {
     "vote before recovery": (25, 5),
     "vote without comparing digests": (15, 3),
     "every disk counts as current": (74, 3),
-    "record checksum unchecked": (88, 5),
+    "record checksum unchecked": (64, 3),
     "promise before the save": (3, 3),
-    "seed by any majority": (10, 3),
+    "seed by any majority": (8, 3),
     "seed from the shortest copy": (0, 5),
     "seed from an earlier generation": (1, 3),
 }

@@ -14,6 +14,7 @@ class ModelCluster:
         self.members = dict.fromkeys(peer_urls)  # by URL: the `ModelLog` that has started it
         self.records = []
         self.is_broken = False
+        self.damaged_leader_url = None  # while it runs, members that join exit on its snapshot
         self.changed = asyncio.Event()
 
     def notify_members(self):
@@ -31,6 +32,7 @@ class ModelLog:
     def __init__(self, world, machine):
         self._world, self._machine, self._process = world, machine, machine.process
         self.cluster = self.url = self.defect = None
+        self._has_snapshot = False
 
     async def run_member(self, cluster, cursor):
         world = self._world
@@ -42,6 +44,10 @@ class ModelLog:
         if model.members.get(url, "removed") is not None:
             raise MetadataUnavailableError("the member was removed, or has run before")
         self.cluster, self.url, self.defect, model.members[url] = model, url, None, self
+        self._has_snapshot = not cluster.is_new
+        leader = model.members.get(model.damaged_leader_url)
+        if self._has_snapshot and leader and leader.cluster is model:
+            self.defect = "exit"
         index = cursor.record_index
         try:
             while self.defect != "exit" and url in model.members:
@@ -73,6 +79,12 @@ class ModelLog:
 
     async def check_quorum(self):
         await self._wait_for_quorum()
+
+    async def has_snapshot(self):
+        return self._has_snapshot
+
+    async def is_leader(self):
+        return self.cluster is not None and self.url == self.cluster.damaged_leader_url
 
     async def add_member(self, peer_url, removed_ids):
         cluster = await self._wait_for_quorum()

@@ -40,7 +40,9 @@ PLANTED_BUGS = {
             "cast_votes)) + 9 * bool(excluded_id)",
         )
     ],
-    "promise before the save": [(Supervisor._handle_prepare, "await acceptor.save_changes()", "")],
+    "promise before the save": [
+        (Supervisor._handle_prepare, "await acceptor.save_changes()", "pass")
+    ],
     "promises checked only once": [
         (Supervisor._seed_cluster, "await self._select_lasting_promises(", "(")
     ],
@@ -53,6 +55,8 @@ PLANTED_BUGS = {
     ],
     "seed ignores a fork": [(seeding.select_base, "if not has_fork", "if True")],
     "revisions start again": [(state.create_seed, "base.revision", "0")],
+    "damaged leader is kept": [(Supervisor.handle_request, "request.blames_leader", "False")],
+    "unwritable disk blocks a seed": [(Supervisor._handle_prepare, "is_proposer or ", "True or ")],
     "superseded disk takes part": [
         (Acceptor._check_own_disk, "self.disks[self._environment.own_id]", "DiskRecord()"),
         (Acceptor.is_vote_valid, "vote.incarnation is None", "True"),
@@ -67,7 +71,7 @@ PLANTED_BUGS = {
     ],
     "votes are not saved": [(Acceptor.save_votes_periodically, "self._has_unsaved_votes", "False")],
     "seed preempts a starting seed": [
-        (Supervisor._install_state, "message.cluster.is_new", "False")
+        (Supervisor._install_state, "if message.cluster.is_new", "if False")
     ],
 }
 

@@ -30,9 +30,9 @@ def fail_probes(machine):
     """The replica accepts a `Prepare`, although its etcd cluster works for the others."""
     handle_prepare = (supervisor := machine.supervisor)._handle_prepare
 
-    def handle_after_failed_probe(request):
+    def handle_after_failed_probe(request, **options):
         supervisor._is_healthy = False
-        return handle_prepare(request)
+        return handle_prepare(request, **options)
 
     supervisor._handle_prepare = handle_after_failed_probe
 
@@ -174,12 +174,33 @@ async def stop_the_member_between_two_cut_replicas(world):
         world.violations.append("no write beside a connected majority")
 
 
+async def restart_beside_a_damaged_leader(world):
+    leader, restarted, *_ = world.machines.values()
+    leader.log.cluster.damaged_leader_url = leader.log.url
+    world.restart_replica(restarted)
+    await world.wait_until_healthy()
+
+
+async def restart_all_with_one_unwritable_disk(world):
+    """Without the second record, the others need its answer."""
+    world.machines["r0"].is_disk_failing = True
+    for machine in world.machines.values():
+        world.restart_replica(machine)
+    await asyncio.sleep(10)
+    if not await world._call_store(world.machines["r1"], writes=True):
+        world.violations.append("no write beside one unwritable disk")
+    world.end_faults()
+    await world.wait_until_healthy()
+
+
 # By the planted bug that it exposes: the seed, the number of replicas and the schedule.
 SCHEDULES = {
     "promises checked only once": (0, 5, forget_a_promise_during_a_reseed),
     "promise does not fence": (0, 3, write_between_the_promises_and_the_seed),
     "join without a confirmation": (0, 3, join_a_cluster_that_was_replaced),
     "seed ignores a fork": (0, 3, fork_with_a_longer_unconfirmed_branch),
+    "damaged leader is kept": (0, 3, restart_beside_a_damaged_leader),
+    "unwritable disk blocks a seed": (0, 3, restart_all_with_one_unwritable_disk),
     "superseded disk takes part": (0, 3, partition_with_a_replaced_machine),
     "incarnation is not announced": (0, 3, partition_before_the_successor_votes),
     "incarnations are not saved": (

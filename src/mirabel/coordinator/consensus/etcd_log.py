@@ -5,7 +5,6 @@ Each record is a write of one key, whose `version` is then the record's index.
 
 import asyncio
 import contextlib
-import shutil
 from collections.abc import AsyncGenerator, Collection
 
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
@@ -14,6 +13,7 @@ from mirabel.coordinator.consensus.etcd_process import EtcdProcess, MemberFiles,
 from mirabel.coordinator.consensus.messages import Cluster, Cursor
 from mirabel.coordinator.consensus.peer_urls import parse_replica_id
 from mirabel.coordinator.metadata import MetadataUnavailableError, write_expiry_s
+from mirabel.coordinator.storage.disk import clear_path
 
 LOG_KEY = b"log"
 WRITE_LEASE_KEY = b"write-lease"
@@ -31,7 +31,7 @@ def get_member_files(config: CoordinatorConfig) -> MemberFiles:
 class EtcdLog:
     def __init__(self, config: CoordinatorConfig, settings: EtcdSettings, secret: bytes) -> None:
         self._own_id = config.id
-        self._files = get_member_files(config)
+        self._files = self._default_files = get_member_files(config)
         self._process = EtcdProcess(config, settings, secret)
         self.gateway = create_gateway(config, settings, secret)
         self._member_lock = asyncio.Lock()
@@ -79,6 +79,14 @@ class EtcdLog:
     async def check_quorum(self) -> None:
         await self.gateway.read_range({"key": b"quorum"})
 
+    async def has_snapshot(self) -> bool:
+        paths = self._files.data_directory.glob("member/snap/*.snap*")
+        return await asyncio.to_thread(any, paths)
+
+    async def is_leader(self) -> bool:
+        status = await self.gateway.call("maintenance/status", {})
+        return bool(status.get("leader") == status["header"]["member_id"])
+
     async def add_member(self, peer_url: str, removed_ids: Collection[str]) -> tuple[str, ...]:
         await self.check_quorum()  # etcd 3.4 serves the member list locally
         for member in (await self.gateway.call("cluster/member/list", {}))["members"]:
@@ -122,9 +130,8 @@ class EtcdLog:
         await self._process.close()
 
     def _create_empty_directories(self) -> None:
+        self._files = MemberFiles(*map(clear_path, self._default_files))
         for directory in self._files:
-            with contextlib.suppress(FileNotFoundError):
-                shutil.rmtree(directory)
             directory.parent.mkdir(exist_ok=True)
         self._files.data_directory.mkdir(mode=0o700)
 

@@ -27,6 +27,7 @@ from mirabel.coordinator.consensus.slow_leader import SlowLeaderMonitor
 from mirabel.coordinator.consensus.state import Generation, State
 from mirabel.coordinator.consensus.supervisor import Supervisor
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
+from mirabel.coordinator.storage.disk import may_exist
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ class _DirectoryStorage:
         progress = self._progress
         content = await self._run_in_thread(self._file.read_copy)
         promise, state = content or (Generation(), None)
-        is_damaged = content is None and self._file.path.exists()
+        is_damaged = content is None and may_exist(self._file.path)
         return StoredCopy(
             promise,
             state or await self.importer.read_state(),

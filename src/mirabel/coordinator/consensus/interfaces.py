@@ -48,6 +48,11 @@ class Log(Protocol):
 
     async def check_quorum(self) -> None: ...
 
+    async def has_snapshot(self) -> bool:
+        """Return whether the latest member has a snapshot. A new one gets the leader's database."""
+
+    async def is_leader(self) -> bool: ...
+
     async def add_member(self, peer_url: str, removed_ids: Collection[str]) -> tuple[str, ...]:
         """First remove the members of the replicas `removed_ids`. Return every member's URL."""
 

@@ -35,6 +35,7 @@ class _Message(msgspec.Struct, frozen=True, tag=True, kw_only=True):
 
 class Poll(_Message, frozen=True):
     etcd_address: str
+    blames_leader: bool = False  # the sender's members keep failing on the leader's snapshot
 
 
 class Status(_Message, frozen=True, kw_only=True):

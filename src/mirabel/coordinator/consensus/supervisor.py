@@ -44,6 +44,7 @@ RESTART_DELAY_RANGE_S = (0.1, 2.0)  # after a member's exit, or a failed join or
 # In request timeouts. A member that runs but does not work is replaced after the first, which
 # doubles up to the second while replacements do not help.
 STALL_TIMEOUT_COUNT_RANGE = (5, 30)
+SNAPSHOT_FAILURE_COUNT_MAX = 2  # in a row, before the etcd leader's member is replaced
 ADDRESSES_PREFIX = "etcd-addresses/"  # by replica id: each address that it has had, in order
 JOINING_REASON = "waiting for the etcd member to join a quorum"
 
@@ -72,6 +73,8 @@ class Supervisor:
         self._join_deadline_s = -math.inf
         self._catch_up_deadline_s = -math.inf  # until then a new member is not replaced
         self._seed_member_ids: frozenset[str] = frozenset()  # while that seed is starting
+        self._has_unproven_member = False  # the latest came from a join, and was never healthy
+        self._snapshot_failure_count = 0
         self._join_lock = asyncio.Lock()
 
     async def run(self) -> None:
@@ -116,6 +119,8 @@ class Supervisor:
         self.acceptor.observe_disks(request.disks)
         match request:
             case Poll():
+                if request.blames_leader:
+                    await self._stop_member_if_leader(sender_id)
                 vote = self.acceptor.disks.get(sender_id, DiskRecord()).latest_vote
                 return msgspec.structs.replace(
                     self._get_status(),
@@ -183,6 +188,7 @@ class Supervisor:
             return False
         self._is_healthy, self._stall, self._seed_member_ids = True, None, frozenset()
         self._catch_up_deadline_s = -math.inf
+        self._has_unproven_member, self._snapshot_failure_count = False, 0
         self._stall_timeout_count = STALL_TIMEOUT_COUNT_RANGE[0]
         self._restart_delay_s = RESTART_DELAY_RANGE_S[0]
         self._set_waiting_reason(None)
@@ -207,7 +213,10 @@ class Supervisor:
             )
             is_catching_up = may_recover and _get_time_s() < self._catch_up_deadline_s
             if not is_catching_up and self._is_remedy_due("join", may_recover):
-                await self._join_cluster(sponsor_id)
+                if await self._count_snapshot_failures() < SNAPSHOT_FAILURE_COUNT_MAX:
+                    await self._join_cluster(sponsor_id)
+                else:
+                    await self._blame_leader(healthy_ids)
             return
         statuses[environment.own_id] = own_status
         try:
@@ -285,6 +294,27 @@ class Supervisor:
             await self._environment.storage.mark_incomplete()
         return True
 
+    async def _count_snapshot_failures(self) -> int:
+        """Call this when the member is given up."""
+        if self._has_unproven_member:
+            self._has_unproven_member = False
+            self._snapshot_failure_count += await self._environment.log.has_snapshot()
+        return self._snapshot_failure_count
+
+    async def _blame_leader(self, peer_ids: list[str]) -> None:
+        """The leader sends its whole database, and stays healthy if an old part is damaged."""
+        self._snapshot_failure_count = 0
+        self._stop_member("waiting for the etcd member of the leader to be replaced")
+        poll = msgspec.structs.replace(self._create_poll(), blames_leader=True)
+        await self._call_peers(dict.fromkeys(peer_ids, poll), Status, self._environment.timeout_s)
+        self._delay_next_attempt()
+
+    async def _stop_member_if_leader(self, sender_id: str) -> None:
+        member = self._member
+        if member and await self._environment.log.is_leader() and member is self._member:
+            logger.error("etcd_snapshot_refused", extra={"peer": sender_id})
+            self._stop_member(f"cannot run etcd: {sender_id} cannot load this member's snapshot")
+
     async def _join_cluster(self, sponsor_id: str) -> None:
         environment, acceptor = self._environment, self.acceptor
         self._stop_member(f"joining etcd through {sponsor_id}")
@@ -353,7 +383,7 @@ class Supervisor:
             for key, status in statuses.items()
         }
         # A replica that cannot save its own promise stops no peer.
-        promises = {own_id: await self._handle_prepare(requests.pop(own_id))}
+        promises = {own_id: await self._handle_prepare(requests.pop(own_id), is_proposer=True)}
         try:
             timeout_s = self._stall_timeout_s / 2
             promises |= await self._call_peers(requests, Promise, timeout_s)
@@ -398,7 +428,7 @@ class Supervisor:
             or (key in statuses and statuses[key].session == item.status.session)
         }
 
-    async def _handle_prepare(self, request: Prepare) -> Promise:
+    async def _handle_prepare(self, request: Prepare, is_proposer: bool = False) -> Promise:
         acceptor = self.acceptor
         if request.session != acceptor.session:
             raise PeerError("it has restarted")
@@ -410,7 +440,14 @@ class Supervisor:
         self._stop_member("seeding a new etcd cluster")
         self._install_deadline_s = _get_time_s() + self._stall_timeout_s
         reply = Promise(self._get_status(), acceptor.state and acceptor.state.clone_state())
-        await acceptor.save_changes()
+        try:
+            await acceptor.save_changes()
+        except OSError:
+            if is_proposer or acceptor.is_recovered:
+                raise
+            # It casts no vote, so it may count as a lost disk. A seed may need every answer.
+            self._install_deadline_s = -math.inf
+            return Promise(msgspec.structs.replace(reply.status, is_lost=True), reply.state)
         return reply
 
     async def _install_state(self, message: Install) -> None:
@@ -430,6 +467,7 @@ class Supervisor:
         if self.is_loaded.is_set():
             self._install_deadline_s, self.store.has_write_succeeded = -math.inf, False
             self._join_deadline_s = _get_time_s() + self._stall_timeout_s
+            self._has_unproven_member = not message.cluster.is_new
             if message.cluster.is_new:
                 self._seed_member_ids = frozenset(map(parse_replica_id, message.cluster.peer_urls))
             self._set_waiting_reason(JOINING_REASON)

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import shutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from pathlib import Path
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.storage.buffers import allocate_buffer
-from mirabel.coordinator.storage.disk import check_free_space
+from mirabel.coordinator.storage.disk import check_free_space, clear_path
 
 
 @dataclass(slots=True, eq=False)
@@ -50,9 +49,8 @@ class UploadSpool:
     """
 
     def __init__(self, directory: Path) -> None:
-        shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir(mode=0o700)  # a single box's update reveals its images
-        self._directory = directory
+        self._directory = clear_path(directory)
+        self._directory.mkdir(mode=0o700)  # a single box's update reveals its images
         self._numbers = itertools.count()  # several threads draw from it
         self._resumable: dict[str, SpoolFile] = {}  # by box
         self._executor = ThreadPoolExecutor(1, "spool")
