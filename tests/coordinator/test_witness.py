@@ -27,7 +27,9 @@ def create_report(replica, serving_version, **fields):
 async def send_report(replica, store, serving_version):
     """Return whether the box would report again at once."""
     report = store.attach_witness(create_report(replica, serving_version))
-    return await store.observe_directive(await replica.create_client("bus-7").send_report(report))
+    is_due = store.observe_directive(await replica.create_client("bus-7").send_report(report))
+    await store.save_witness()
+    return is_due
 
 
 async def get_status(replica):

@@ -206,6 +206,39 @@ def test_coordinator_expires_frames_unless_the_box_disagrees(tmp_path, boot_time
     assert list_kept_numbers(store, 1) == expected
 
 
+@pytest.mark.parametrize(("off_s", "expected"), [(3600, [0]), (2 * 86_400, [])])
+def test_parked_box_with_no_coverage_expires_frames_by_its_own_clock(tmp_path, off_s, expected):
+    clock = Clock()
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s, clock.error_s = clock.wall_s + off_s, None
+    store = open_store(tmp_path, clock)
+    for kept_numbers in ([0], expected):
+        clock.advance(300)
+        store.delete_expired()
+        assert list_kept_numbers(store, 1) == kept_numbers
+    assert bool(count_file_bytes(tmp_path)) == bool(expected)
+
+
+@pytest.mark.parametrize(
+    ("step_s", "has_rebooted", "expected"),
+    [(-2 * 86_400, False, [0]), (5, True, [0]), (5, False, []), (3600, True, [])],
+    ids=["set back", "resumed from the shutdown", "restart of the program", "real-time clock"],
+)
+def test_unconfirmed_date_counts_only_if_the_clock_ran(
+    tmp_path, monkeypatch, step_s, has_rebooted, expected
+):
+    clock = Clock()
+    open_store(tmp_path, clock).sync_files(is_final=True)
+    if has_rebooted:
+        monkeypatch.setattr("mirabel.box.storage.frames._read_boot_id", lambda: "other")
+    clock.wall_s, clock.error_s = clock.wall_s + step_s, None
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s, clock.error_s = clock.wall_s + 2 * 86_400, 0.0
+    assert list_kept_numbers(open_store(tmp_path, clock), 1) == expected
+    clock.advance(86_400)
+    assert list_kept_numbers(open_store(tmp_path, clock), 1) == []
+
+
 def test_frames_of_a_boot_whose_clock_was_behind_survive_the_next_boot(tmp_path):
     clock = Clock()
     clock.error_s = -7 * 86_400

@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 # Rebuilding and hashing a model then takes a tenth of a busy server's core, not a quarter.
 _NICENESS = 5
+STALL_TIMEOUT_S = 30.0
 
 
 class Signal:
@@ -34,8 +38,21 @@ class DiskThread:
 
     def __init__(self) -> None:
         self._executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
+        self._is_stalled = False
 
     async def run(self, function: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(
-            self._executor, function, *arguments
-        )
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(STALL_TIMEOUT_S, self._report_stall)
+        future = loop.run_in_executor(self._executor, function, *arguments)
+        try:
+            return await future
+        finally:
+            timer.cancel()
+            if self._is_stalled and not future.cancelled():
+                self._is_stalled = False
+                logger.info("disk_recovered")
+
+    def _report_stall(self) -> None:
+        if not self._is_stalled:
+            self._is_stalled = True
+            logger.error("disk_stalled", extra={"duration_s": STALL_TIMEOUT_S})

@@ -1,6 +1,7 @@
 """The agent's process: connects the reporter, the installer, the uploader and the trainer."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import random
@@ -11,14 +12,14 @@ from collections import Counter
 from typing import Any
 
 from mirabel import __version__
-from mirabel.box.agent.byte_budget import ByteBudget
-from mirabel.box.agent.concurrency import DiskThread
+from mirabel.box.agent.byte_budget import ByteBudget, Priority
+from mirabel.box.agent.concurrency import DiskThread, Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.drift_recorder import DriftRecorder
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
 from mirabel.box.agent.label_review import LabelReviewer
-from mirabel.box.agent.reporter import Reporter
+from mirabel.box.agent.reporter import REPORT_BYTES, Reporter
 from mirabel.box.agent.swap_recorder import SwapRecorder
 from mirabel.box.agent.traffic import TrafficMeter
 from mirabel.box.agent.uploader import Uploader
@@ -27,6 +28,7 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
+from mirabel.common.backoff import generate_backoffs
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import NEWEST_FORMAT
 from mirabel.learning.variants.trials import TrialResult
@@ -38,7 +40,7 @@ from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.attested_models import ModelVerifier
 from mirabel.wire.boxes import Directive, Report
-from mirabel.wire.client import create_session, order_replicas
+from mirabel.wire.client import RefusedError, UnavailableError, create_session, order_replicas
 from mirabel.wire.fleet import compute_settings_checksums
 
 logger = logging.getLogger(__name__)
@@ -76,6 +78,7 @@ class Agent:
         self._flush_time_s = 0.0
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
+        self._usage_signal, self._directive_signal = Signal(), Signal()
 
     async def run(self) -> None:
         """Run until cancelled, and then save what is still only in memory."""
@@ -85,6 +88,9 @@ class Agent:
         self._tasks.create_task(self._reporter.run())
         self._tasks.create_task(self._reviewer.run())
         self._tasks.create_task(self._swaps.sync_periodically(self._context.disk))
+        self._tasks.create_task(self._save_usage_on_signal())
+        if self._context.config.server.stored_frames is not None:
+            self._tasks.create_task(self._read_coordinator_clock())
         period_s = self._context.config.fleet.round_period_s
         interval_s = get_tick_interval_s(period_s)
         try:
@@ -99,15 +105,16 @@ class Agent:
                 else:
                     self._review_choice(time.monotonic())
                 self._installer.review_read_failures()
-                self._record_swaps()
+                self._swaps.start_recording(self._measure_clock_offset())
                 self._reporter.sample_demand(self._machine.is_awaiting_directive(time.monotonic()))
-                await self._save_usage()
+                if self._context.budget.get_unsaved_usage():
+                    self._usage_signal.notify()
                 await asyncio.sleep(interval_s)
         finally:
             loop.remove_reader(self._channel.agent_socket)
             self._uploader.cancel_timer()
             self._flush_state()
-            self._record_swaps()
+            await self._swaps.finish_recording(self._measure_clock_offset())
             await self._save_usage()
 
     def _flush_state(self) -> None:
@@ -133,9 +140,20 @@ class Agent:
         self._drift.record_changes(now_s)
         self._installer.review_choice()
 
-    def _record_swaps(self) -> None:
-        wall_time_s = time.time() + self._context.hooks.get_wall_clock_offset_s()
-        self._swaps.record_swaps(wall_time_s - time.monotonic())
+    def _measure_clock_offset(self) -> float:
+        return time.time() + self._context.hooks.get_wall_clock_offset_s() - time.monotonic()
+
+    async def _read_coordinator_clock(self) -> None:
+        """Stored frames expire by it. Directives have no date, and a boot may get nothing else."""
+        context = self._context
+        await self._directive_signal.wait()
+        for backoff_s in generate_backoffs(1.0, context.config.fleet.round_period_s):
+            if context.shared_state.read_coordinator_clock() is not None:
+                return
+            with contextlib.suppress(UnavailableError, RefusedError):
+                if context.budget.allows_transfer(Priority.REPORT, REPORT_BYTES):
+                    await context.client.read_current_model()
+            await asyncio.sleep(backoff_s)
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state
@@ -164,6 +182,7 @@ class Agent:
 
     def _accept_directive(self, directive: Directive) -> bool:
         machine = self._machine
+        self._directive_signal.notify()
         if machine.is_stale(directive):
             self._installer.offer_newer_pointer(directive.model)
             return False
@@ -206,6 +225,11 @@ class Agent:
             self._round_bytes.update(sent_bytes=sent_bytes, received_bytes=received_bytes)
             context.budget.add_bytes(sent_bytes + received_bytes)
             context.hooks.on_bytes_transferred(sent_bytes, received_bytes)
+
+    async def _save_usage_on_signal(self) -> None:
+        while True:
+            await self._usage_signal.wait()
+            await self._save_usage()
 
     async def _save_usage(self) -> None:
         context = self._context

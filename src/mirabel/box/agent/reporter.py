@@ -99,6 +99,7 @@ class Reporter:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._streams.run())
             tasks.create_task(self._follow_pushes())
+            tasks.create_task(self._witnesses.run())
             while True:
                 self._polls.poll_time_s = math.inf
                 self._schedule_poll()
@@ -126,7 +127,7 @@ class Reporter:
             await self._push_signal.wait()
             if (directive := self._pushed) is not None:
                 self._pushed = None
-                await self._finish_directive(directive, self._on_directive(directive))
+                self._finish_directive(directive, self._on_directive(directive))
 
     async def _send_report(self) -> None:
         client = self._context.client
@@ -163,14 +164,14 @@ class Reporter:
         else:
             self._live_counts.record_acknowledgement()
         self._streams.record_reply(directive)
-        await self._finish_directive(directive, is_current)
+        self._finish_directive(directive, is_current)
 
-    async def _finish_directive(self, directive: Directive, is_current: bool) -> None:
+    def _finish_directive(self, directive: Directive, is_current: bool) -> None:
         self._round = directive.round if is_current else self._round
         remaining_s = math.inf if directive.frozen else directive.remaining_s
         self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())
         self._schedule_poll()
-        if await self._witnesses.observe_directive(directive):
+        if self._witnesses.observe_directive(directive):
             self._signal.notify()
 
     def _read_demand(self) -> DemandReport:

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from mirabel.box.agent.concurrency import DiskThread
@@ -42,6 +43,21 @@ class SwapRecorder:
         self._called_at_s = time.monotonic()
         self._resumed_at_s = -math.inf
         self._failures = FailureLog("swap_log_write")
+        # On the agent's disk thread, a slow fsync would make a running box look stopped.
+        self._executor = ThreadPoolExecutor(1)
+        self._recording: Future[None] | None = None
+
+    def start_recording(self, clock_offset_s: float) -> None:
+        """Run `record_swaps` in a thread, unless the previous call still waits for the disk."""
+        if self._recording is not None:
+            if not self._recording.done():
+                return
+            self._recording.result()
+        self._recording = self._executor.submit(self.record_swaps, clock_offset_s)
+
+    async def finish_recording(self, clock_offset_s: float) -> None:
+        await asyncio.wrap_future(self._executor.submit(self.record_swaps, clock_offset_s))
+        self._executor.shutdown()
 
     def record_swaps(self, clock_offset_s: float) -> None:
         """`clock_offset_s` is the wall clock minus the monotonic clock."""

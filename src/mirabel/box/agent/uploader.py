@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 
 from mirabel.box.agent.byte_budget import Priority
+from mirabel.box.agent.concurrency import STALL_TIMEOUT_S
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.label_drops import LabelDropper
@@ -174,6 +175,7 @@ class Uploader:
 
     async def _store_update(self, key: RoundKey, payload: Bytes, used_labels: UsedLabels) -> None:
         context, start_time_s = self._context, time.monotonic()
+        timeout_s = max(context.config.fleet.round_period_s, STALL_TIMEOUT_S)
         labels = LabelOutcomes(self.machine.used_labels, used_labels)
 
         def write_upload() -> Upload:
@@ -186,10 +188,11 @@ class Uploader:
             self.perform_effects(self.machine.fail_store(key, "byte_budget"))
             return
         try:
-            async with self._dropper.lock:
+            async with asyncio.timeout(timeout_s), self._dropper.lock:
                 upload = await context.disk.run(write_upload)
-        except OSError as error:
-            logger.error("update_write_failed", extra={"error": str(error)})
+        except OSError as error:  # a `TimeoutError` has no text
+            text = str(error) or f"the disk took over {timeout_s} s"
+            logger.error("update_write_failed", extra={"error": text})
             self.perform_effects(self.machine.fail_store(key, "disk_error"))
         else:
             self._log_progress(

@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from mirabel.box.agent.concurrency import DiskThread
+from mirabel.box.agent.concurrency import DiskThread, Signal
 from mirabel.common.files import write_atomically
 from mirabel.wire.boxes import Directive, Report, Witness
 
@@ -20,6 +20,7 @@ class WitnessStore:
         self._disk = disk
         self._witness: Witness | None = None
         self._is_contradicted = False
+        self._signal = Signal()
         with contextlib.suppress(OSError, ValueError):  # the next directive replaces it
             content = self._path.read_bytes()
             _, self._witness = msgspec.json.decode(content, type=tuple[Literal[1], Witness])
@@ -32,16 +33,25 @@ class WitnessStore:
         # Version 0 requests a signature. A replica that finds `witness` valid halts instead.
         return msgspec.structs.replace(report, witness=self._witness, witness_version=0)
 
-    async def observe_directive(self, directive: Directive) -> bool:
+    def observe_directive(self, directive: Directive) -> bool:
         """Return whether the box should report again at once, with its witness."""
         model, was_contradicted = directive.model, self._is_contradicted
         self._is_contradicted = self._witness is not None and self._witness.contradicts(model)
         if directive.signature and (was_contradicted or not self._is_contradicted):
             self._is_contradicted = False
             self._witness = Witness(model.version, model.digest, directive.signature)
-            content = msgspec.json.encode((1, self._witness))
-            try:
-                await self._disk.run(write_atomically, self._path, content)
-            except OSError as error:
-                logger.warning("witness_not_saved", extra={"error": str(error)})
+            self._signal.notify()
         return self._is_contradicted and not was_contradicted
+
+    async def run(self) -> None:
+        """Save each new witness, so that no report waits for the disk."""
+        while True:
+            await self._signal.wait()
+            await self.save_witness()
+
+    async def save_witness(self) -> None:
+        content = msgspec.json.encode((1, self._witness))
+        try:
+            await self._disk.run(write_atomically, self._path, content)
+        except OSError as error:
+            logger.warning("witness_not_saved", extra={"error": str(error)})

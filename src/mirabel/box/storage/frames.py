@@ -6,6 +6,7 @@ is an uptime, so a boot continues from the greatest.
 
 Only wall clocks measure the time for which the box was off. Of the box's and a coordinator's, the
 later one dates a segment and the earlier one expires it, so one wrong clock deletes nothing.
+While no coordinator answers, the box's clock acts alone, unless it is implausible.
 """
 
 import contextlib
@@ -50,6 +51,10 @@ _RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a f
 _UPTIME_SUFFIX = ".uptime"  # of an empty file, which can be renamed on a full disk
 _UPTIME_INTERVAL_S = 10.0  # a crash loses this much uptime
 _FORMAT_1_TOMBSTONE_SUFFIX = ".deleted"
+# At a boot a coordinator has this long, or a sixteenth of `expiry_s`, to correct the box's clock.
+_CONFIRMATION_TIMEOUT_S = 600.0
+_OFF_DURATION_MAX_S = 366 * 86_400.0  # a clock that shows a longer one is taken for wrong
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 _read_boot_clock = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)  # runs in a suspend
 
@@ -107,7 +112,14 @@ class FrameStore:
         now_s = int(paths[-1].name[:12]) / 1000 if paths else 0.0
         self._uptime_offset_s = now_s - read_monotonic_clock()
         self._uptime_path = max(self._directory.glob(f"*{_UPTIME_SUFFIX}"), default=None)
-        self._uptime_saved_at_s = self._allowed_at_s = now_s
+        self._uptime_saved_at_s = self._allowed_at_s = self._opened_at_s = now_s
+        self._boot_id = _read_boot_id()
+        self._saved_time_s = -math.inf  # the wall time at which an earlier boot saved the uptime
+        with contextlib.suppress(OSError):
+            if self._uptime_path is not None:
+                self._saved_time_s = self._uptime_path.stat().st_mtime
+        suffixes = self._uptime_path.suffixes if self._uptime_path else []
+        self._has_rebooted = len(suffixes) == 2 and suffixes[0] != f".{self._boot_id}"
         self._allowed_bytes = _BURST_S * settings.write_bytes_per_s_max
         self.stored_count = self.skipped_count = 0  # requests
         self._segments = _list_segments(paths)
@@ -196,7 +208,7 @@ class FrameStore:
     def sync_files(self, is_final: bool = False) -> None:
         """Also save the uptime. A failure can lose only frames that were never synced."""
         now_s = self._read_uptime()
-        if self._segments and (is_final or now_s - self._uptime_saved_at_s >= _UPTIME_INTERVAL_S):
+        if is_final or (self._segments and now_s - self._uptime_saved_at_s >= _UPTIME_INTERVAL_S):
             self._uptime_saved_at_s = now_s
             with contextlib.suppress(OSError):  # the next interval retries it
                 self._save_uptime(now_s)
@@ -218,13 +230,15 @@ class FrameStore:
         return self._read_monotonic_clock() + self._uptime_offset_s
 
     def _save_uptime(self, uptime_s: float) -> None:
-        path = self._directory / f"{round(1000 * uptime_s):012d}{_UPTIME_SUFFIX}"
+        path = self._directory / f"{round(1000 * uptime_s):012d}.{self._boot_id}{_UPTIME_SUFFIX}"
         if self._uptime_path is not None and self._uptime_path.exists():
             self._uptime_path.rename(path)
         else:
             path.touch()
         self._uptime_path = path
         self._needs_directory_sync = True
+        time_s = self._read_coordinator_clock() or max(self._read_wall_clock(), self._saved_time_s)
+        os.utime(path, (time_s, time_s))
 
     def _load_indices(self) -> None:
         if (now_s := self._read_uptime()) >= self._read_retry_at_s:
@@ -238,14 +252,28 @@ class FrameStore:
 
     def _get_age_s(self, segment: Segment) -> float:
         uptime_age_s = round(self._read_uptime() - segment.started_at_uptime_s, 3)
-        if not segment.uses_wall_clock or (now_s := self._read_coordinator_clock()) is None:
+        if not segment.uses_wall_clock:
             return uptime_age_s
+        if (now_s := self._read_coordinator_clock()) is None:
+            timeout_s = min(_CONFIRMATION_TIMEOUT_S, self._settings.expiry_s / _SEGMENT_COUNT)
+            has_waited = self._read_uptime() - self._opened_at_s >= timeout_s
+            age_s = self._read_wall_clock() - segment.started_at_s
+            is_plausible = age_s - uptime_age_s < _OFF_DURATION_MAX_S
+            return max(uptime_age_s, age_s) if has_waited and is_plausible else uptime_age_s
         if SET_CLOCK_MIN_S <= (box_time_s := self._read_wall_clock()) < now_s:
             now_s = box_time_s
         return max(uptime_age_s, now_s - segment.started_at_s)
 
     def _read_later_clock(self) -> float:
-        return max(self._read_wall_clock(), self._read_coordinator_clock() or -math.inf)
+        """Return the uptime, which is like an unset clock, if the only clock may be behind."""
+        time_s = self._read_wall_clock()
+        if (coordinator_time_s := self._read_coordinator_clock()) is not None:
+            return max(time_s, coordinator_time_s)
+        is_behind = time_s < self._saved_time_s - _CLOCK_STEP_MIN_S
+        # A box with no real-time clock starts from the time of its shutdown.
+        off_duration_s = time_s - self._read_monotonic_clock() - self._saved_time_s
+        is_behind |= self._has_rebooted and off_duration_s < _CLOCK_STEP_MIN_S
+        return self._read_uptime() if is_behind else time_s
 
     def _is_expired(self, segment: Segment) -> bool:
         return self._get_age_s(segment) >= self._settings.expiry_s
@@ -339,6 +367,12 @@ class FrameStore:
             elif error.errno == errno.ENOENT:
                 self._segments.remove(segment)
             raise
+
+
+def _read_boot_id() -> str:
+    with contextlib.suppress(OSError):
+        return _BOOT_ID_PATH.read_text()[:8]
+    return "unknown"
 
 
 def _list_segments(paths: list[Path]) -> list[Segment]:
