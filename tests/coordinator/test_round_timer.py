@@ -108,6 +108,9 @@ class ScheduledNode(Node):
         self._early_round, self._accepting_ids, self._heartbeat_requests = int(is_early), set(), {}
         self._observed_at = self._failed_at = self._returned_at = -math.inf
 
+    def _is_old_box(self, box_id):
+        return False
+
     @property
     def waiting_reason(self):
         return "no majority" if is_within(self._outage_s) else None

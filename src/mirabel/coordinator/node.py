@@ -41,6 +41,7 @@ from mirabel.coordinator.replication.health import (
 from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.replication.witness import WitnessCheck
 from mirabel.coordinator.rounds.closing_rule import RoundProgress
+from mirabel.coordinator.rounds.old_boxes import is_old_agent
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.outdated_state import OutdatedState
@@ -197,7 +198,13 @@ class Node:
             has_every_replica=len(activities) > len(self.peers.states),
             is_early=self.is_round_early,
             is_roster_partial=any(map(self.peers.is_responsive, self._uncopied_peer_ids)),
+            is_old_box=self._is_old_box,
         )
+
+    def _is_old_box(self, box_id: str) -> bool:
+        index = self.monitor.telemetry.indices.get(box_id)
+        report = None if index is None else self.monitor.telemetry.get_report(index)
+        return report is not None and is_old_agent(report)
 
     @property
     def is_round_early(self) -> bool:

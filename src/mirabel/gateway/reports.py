@@ -16,7 +16,7 @@ from mirabel.coordinator.monitoring.report_batches import (
     normalize_report,
 )
 from mirabel.coordinator.protocol.failures import FailureTracker
-from mirabel.coordinator.rounds.old_boxes import adapt_directive
+from mirabel.coordinator.rounds.old_boxes import SlowOldBoxes, adapt_directive
 from mirabel.gateway.baselines import Baselines
 from mirabel.gateway.follower import FleetFollower, Upstream
 from mirabel.wire.boxes import Directive, Report
@@ -32,6 +32,7 @@ ROWS_PER_BATCH_MAX = 1000
 class ReportService:
     def __init__(self, follower: FleetFollower, upstream: Upstream) -> None:
         self._follower = follower
+        self._slow_old_boxes = SlowOldBoxes()
         self._upstream = upstream
         self._waiting: dict[str, ReceivedReport] = {}  # counters are cumulative, so the newest only
         self._baselines = Baselines()
@@ -76,8 +77,10 @@ class ReportService:
             attestation=b"" if has_witness else offer.attestation,
             lacks_update=box_id not in follower.held_box_ids,
         )
+        period_s, update_bytes = state.period_s, state.update_bytes
+        is_slow = self._slow_old_boxes.observe_report(report, directive, period_s)
         return msgspec.msgpack.encode(
-            adapt_directive(directive, report, state.is_early, state.period_s, state.update_bytes)
+            adapt_directive(directive, report, state.is_early, period_s, update_bytes, is_slow)
         )
 
     async def send_batches(self) -> None:

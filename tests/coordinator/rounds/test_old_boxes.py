@@ -1,9 +1,11 @@
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
 
-from mirabel.coordinator.rounds.old_boxes import adapt_directive
+from mirabel.coordinator.rounds.closing_rule import ClosingRule, RoundProgress, UploadActivity
+from mirabel.coordinator.rounds.old_boxes import SLOW_ROUND_COUNT, SlowOldBoxes, adapt_directive
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.wire.boxes import Directive, ModelPointer, Report
 from tests.support.coordinators import run_embedded_replica
@@ -40,6 +42,47 @@ def test_old_box_without_a_drift_is_not_due_in_an_early_round():
     directive = replace(DIRECTIVE, remaining_s=6.0)
     directive = adapt_directive(directive, OLD_REPORT, True, PERIOD_S, UPDATE_BYTES)
     assert compute_old_start_s(directive, 80.0) > 30
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+@pytest.mark.parametrize(
+    ("is_old", "idle_s", "expected_s"), [(True, 0.1, 120), (True, 3.0, 0), (False, 0.1, 2)]
+)
+def test_round_waits_for_an_old_box_while_its_upload_progresses(
+    is_old, idle_s, expected_s, is_early
+):
+    activity = UploadActivity(started_box_ids=("box-a",), idle_s=idle_s)
+    progress = RoundProgress(
+        {}, ("box-b",), [activity], lambda _: 0.0, math.inf, True, is_early, False, lambda _: is_old
+    )
+    rule = ClosingRule(PERIOD_S)
+    assert next(s for s in range(200) if rule.should_close(progress, s)) == expected_s
+
+
+@pytest.mark.parametrize(
+    ("result", "upload_round", "remaining_s", "expected_s"),
+    [
+        pytest.param("uploaded", 4, -1.5, 20.0, id="still sending"),
+        pytest.param("unfinished", 4, 100.0, 20.0, id="cut off"),
+        pytest.param("nothing_new", 5, -1.5, 96.4, id="idle in a late round"),
+        pytest.param("uploaded", 4, -0.5, 96.4, id="just late"),
+    ],
+)
+def test_old_box_with_a_late_upload_starts_its_next_ones_early(
+    result, upload_round, remaining_s, expected_s
+):
+    boxes = SlowOldBoxes()
+
+    def compute_start_s(round_number):
+        directive = replace(DIRECTIVE, round=round_number)
+        is_slow = boxes.observe_report(OLD_REPORT, directive, PERIOD_S)
+        adapted = adapt_directive(directive, OLD_REPORT, False, PERIOD_S, UPDATE_BYTES, is_slow)
+        return compute_old_start_s(adapted, 0.0)
+
+    report = replace(OLD_REPORT, upload_round=upload_round, upload_result=result)
+    boxes.observe_report(report, replace(DIRECTIVE, round=5, remaining_s=remaining_s), PERIOD_S)
+    assert compute_start_s(6) == pytest.approx(expected_s)
+    assert compute_start_s(6 + SLOW_ROUND_COUNT) == pytest.approx(96.4)
 
 
 async def test_only_an_old_box_that_has_yet_to_upload_gets_a_later_end(tmp_path):

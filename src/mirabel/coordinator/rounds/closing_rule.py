@@ -2,7 +2,8 @@
 
 A round closes at its end, unless expected updates are missing. It then waits while uploads
 progress, for at most `get_wait_limit_s`. If nearly all have arrived, or enough for an early round,
-it waits one grace period at most. See journal/close-and-receipt.md.
+it waits one grace period at most, except for a box of 0.4.0 whose upload progresses: that box
+would lose its labels. See journal/close-and-receipt.md.
 """
 
 import math
@@ -62,6 +63,7 @@ class RoundProgress(NamedTuple):
     has_every_replica: bool  # `activities` does, so no upload is unseen
     is_early: bool = False
     is_roster_partial: bool = False  # this replica has restarted, and is copying a peer's reports
+    is_old_box: Callable[[str], bool] = lambda _: False  # whether its agent is of 0.4.0
 
     @property
     def has_every_announced_update(self) -> bool:
@@ -127,6 +129,8 @@ class ClosingRule:
         if not (missing_ids or has_queue):
             return True
         limit_s = self._limit_s
+        if waited_s < limit_s and self._is_old_box_uploading(progress, missing_ids):
+            return False
         if progress.is_early:
             has_enough = has_enough_for_early_round(progress)
             if has_enough and not has_queue and _lacks_only_dropouts(progress, missing_ids):
@@ -149,6 +153,14 @@ class ClosingRule:
             failure_age_s >= FAILOVER_DURATION_S
             and not has_queue
             and all(self._has_stalled(item, missing_ids) for item in activities)
+        )
+
+    def _is_old_box_uploading(self, progress: RoundProgress, missing_ids: Set[str]) -> bool:
+        return any(
+            box_id in missing_ids and progress.is_old_box(box_id)
+            for item in progress.activities
+            if item.idle_s < self._grace_s
+            for box_id in item.started_box_ids
         )
 
     def _has_stalled(self, activity: UploadActivity, missing_ids: Set[str]) -> bool:
