@@ -45,3 +45,19 @@ async def test_rollback_to_a_detection_task_needs_force_only_if_an_old_box_would
             await run_command(replica, "rollback", 2)
         await send_report(replica, "box-b", model_format=4)
         assert (await run_command(replica, "rollback", 3))["model"]["version"] == 8
+
+
+async def test_no_tag_gives_an_old_box_a_detection_canary(tmp_path):
+    model, path = load_model(SPEC), tmp_path / "published"
+    path.write_bytes(model.serialize(model.initialize_weights(1)))
+    async with run_embedded_replica(
+        tmp_path, spec=model.replace_tasks(SPEC.tasks[:1]).spec
+    ) as replica:
+        await send_report(replica, "box-a", model_format=4)
+        await send_report(replica, "box-b", model_format=3)
+        await run_command(replica, "publish", path, "--canary", "depot=north")
+        for command in (("tag", "box-b"), ("enroll", "box-b", "--accept-small-steps", "--tag")):
+            with pytest.raises(OperationError, match="box-b runs an older release"):
+                await run_command(replica, *command, "depot=north")
+        await run_command(replica, "tag", "box-b", "depot=south")
+        await run_command(replica, "tag", "box-a", "depot=north")

@@ -1,12 +1,16 @@
 """What a new model would break, for every command and rollout that gives it to boxes."""
 
+import asyncio
+from collections.abc import Mapping
+
 from mirabel.coordinator.api.privacy_routes import list_active_box_ids
 from mirabel.coordinator.monitoring.telemetry import count_values
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.operations import CheckChange
 from mirabel.coordinator.protocol.publishing import VariantUsage
+from mirabel.coordinator.protocol.records import StoredModel
 from mirabel.coordinator.rounds.commands import CommandRefusedError
-from mirabel.learning.model.model_files import DETECTION_FORMAT
+from mirabel.learning.model.model_files import DETECTION_FORMAT, decode_description
 from mirabel.learning.model.quality import Assessment
 
 
@@ -44,6 +48,26 @@ def describe_old_boxes(node: Node, tag: str | None = None) -> str | None:
         "detection task, so they would serve their present version until they restart, and "
         "then none; upgrade them first"
     )
+
+
+async def check_canary_tags(node: Node, box_id: str, tags: Mapping[str, str | None]) -> None:
+    """Refuse `tags` if they would give a box of an older release a detection canary."""
+    last_report = node.monitor.get_last_report(box_id)
+    if tags and last_report and last_report[0].model_format < DETECTION_FORMAT:
+        head, _ = await node.replica.head_store.read_existing_head()
+        texts = {f"{name}={value}" for name, value in tags.items()}
+        for variant in head.current.variants:
+            if variant.canary_tag in texts and await has_detection_task(node, variant):
+                raise CommandRefusedError(
+                    f"{box_id} runs an older release, and cannot load the detection task of the "
+                    f"canary for {variant.canary_tag}; upgrade it first"
+                )
+
+
+async def has_detection_task(node: Node, model: StoredModel) -> bool:
+    content = await node.replica.archive.read_blob(model.model)
+    description = await asyncio.to_thread(decode_description, content)
+    return description is not None and any(x.kind == "detection" for x in description.tasks)
 
 
 def measure_usage(node: Node) -> VariantUsage:

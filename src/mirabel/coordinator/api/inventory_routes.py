@@ -10,6 +10,7 @@ import numpy as np
 from aiohttp import hdrs, web
 
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
+from mirabel.coordinator.api.change_checks import check_canary_tags
 from mirabel.coordinator.api.peer_client import encode_frame_header
 from mirabel.coordinator.api.replies import (
     RequestError,
@@ -215,6 +216,7 @@ class InventoryRoutes:
     async def _post_enrollment(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, tags = _parse_box_id(request), _parse_tags(request)
+        await check_canary_tags(self._node, box_id, tags)
         snapshot = await self._commands.enroll_box(box_id, tags, parse_precondition(request))
         await self._revocations.wait_for_peers()
         identity = Identity("box", box_id, snapshot.generation)
@@ -231,7 +233,8 @@ class InventoryRoutes:
     async def _post_tags(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, precondition = _parse_box_id(request), parse_precondition(request)
-        snapshot = await self._commands.tag_box(box_id, _parse_tags(request), precondition)
+        await check_canary_tags(self._node, box_id, tags := _parse_tags(request))
+        snapshot = await self._commands.tag_box(box_id, tags, precondition)
         return create_command_reply(request, snapshot.entry.tags, snapshot)
 
     async def _get_viewer_revision(self, request: web.Request) -> web.Response:

@@ -10,6 +10,7 @@ from mirabel.coordinator.api.change_checks import (
     create_change_check,
     create_rollout_check,
     describe_old_boxes,
+    has_detection_task,
     measure_usage,
 )
 from mirabel.coordinator.api.command_leases import read_command_body
@@ -24,12 +25,10 @@ from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange, RolloutPlan
-from mirabel.coordinator.protocol.records import StoredModel
 from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     INT8_METADATA,
-    decode_description,
     decode_metadata,
 )
 from mirabel.learning.model.spec import ModelSpec
@@ -110,13 +109,8 @@ class PublishingRoutes:
         tasks = self._node.aggregator.get_model(details.tasks).spec.tasks
         if old is None or any(task.kind == "detection" for task in tasks):
             return
-        if (defect := describe_old_boxes(self._node)) and await self._has_detection_task(old):
+        if (defect := describe_old_boxes(self._node)) and await has_detection_task(self._node, old):
             raise CommandRefusedError(f"{defect}, or pass --force to go ahead")
-
-    async def _has_detection_task(self, model: StoredModel) -> bool:
-        content = await self._replica.archive.read_blob(model.model)
-        description = await asyncio.to_thread(decode_description, content)
-        return description is not None and any(x.kind == "detection" for x in description.tasks)
 
     async def _post_rollout_step(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
