@@ -3,7 +3,9 @@ import numpy as np
 import pytest
 
 from mirabel.box.serving.label_queue import LabelQueue, LabelWrite
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.frames import FrameSettings
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
@@ -51,3 +53,23 @@ def test_burst_above_the_logs_limit_keeps_the_newest_labels_within_it(tmp_path, 
     versions = np.concatenate([examples.versions for examples in parts]).tolist()
     assert versions == list(range(100 - len(versions), 100))
     assert 0.7 * bytes_max < len(versions) * MODEL.spec.input_bytes <= bytes_max
+
+
+def test_last_label_of_a_boot_is_a_repeat_after_the_log_has_evicted_it(tmp_path):
+    """A power cut can lose the mark on its stored frame."""
+
+    def write_labels(*token_hashes):
+        queue, states = LabelQueue(config, model, SharedState(model)), []
+        for token_hash in token_hashes:
+            inputs = bytes(model.spec.input_bytes)
+            assert queue.add_write(LabelWrite("", 0, inputs, [1], [True], 1, 0, token_hash))
+            states.append(wait_until(queue.poll_writes)[0].state)
+        return states
+
+    model, server = load_small_model(), ServerSettings(stored_frames=FrameSettings())
+    config = FakeFleet(model).create_box_config(tmp_path, server=server, label_log_bytes_max=8192)
+    config.data_dir.mkdir()
+    assert write_labels(1) == ["stored"]
+    assert write_labels(*range(2, 20), 1) == ["stored"] * 18 + ["duplicate"]
+    assert not (config.data_dir / "labels" / f"{1:012d}").exists()
+    assert write_labels(1) == ["duplicate"]

@@ -1,3 +1,4 @@
+import contextlib
 import errno
 import resource
 import signal
@@ -11,8 +12,14 @@ import safetensors.numpy
 
 from mirabel.box.storage import evicted_labels
 from mirabel.box.storage.dropped_labels import DroppedLabels
-from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_log import (
+    LOG_POSITION_MAX,
+    LabelLogReader,
+    LabelLogWriter,
+    LabelRecord,
+)
 from mirabel.box.storage.label_segments import pack_position
+from mirabel.box.training.label_positions import read_labels_again
 from mirabel.learning.training.unused_labels import UsedLabels
 from tests.support.learning import create_data, load_small_model, serve_examples
 
@@ -174,3 +181,57 @@ def test_old_segment_that_cannot_be_deleted_blocks_no_label(tmp_path, examples):
     assert read_times(LabelLogReader(tmp_path))[-1] == 999
     files = [path for path in tmp_path.glob("labels/*") if path.is_file()]
     assert sum(path.stat().st_size for path in files) <= BYTES_MAX
+
+
+def append_with_waiting_labels(directory, examples, record_count):
+    """One row of every 20th record waits. Return the final used labels, and those rows' inputs."""
+    used, inputs = UsedLabels(), {}
+    writer = LabelLogWriter(directory, BYTES_MAX, 1, lambda: used)
+    for index in range(record_count):
+        writer.append_record(LabelRecord(index, examples))
+        if index % 20 == 0:
+            inputs[pack_position(writer.end) - index % 3] = examples.inputs[2 - index % 3].tobytes()
+        used = UsedLabels.create(pack_position(writer.end), np.array([*inputs]))
+    writer.close()
+    return used, inputs
+
+
+def read_unused_labels(directory, used):
+    return {
+        position: row.tobytes()
+        for examples, positions in read_labels_again(directory, LOG_POSITION_MAX, 1, 0)
+        for position, row in zip(positions.tolist(), examples.inputs, strict=True)
+        if used.find_unused(np.array([position]))[0]
+    }
+
+
+def report_dropped_labels(directory, used):
+    reports = []
+    dropped = DroppedLabels(directory, 48, lambda cause, count, _: reports.append((cause, count)))
+    dropped.settle_evicted_labels(dropped.load_tombstones(used), used, used)
+    dropped.settle_damaged_labels(used.position, used)
+    return reports
+
+
+def test_few_waiting_labels_in_every_segment_are_all_kept(tmp_path, examples):
+    used, inputs = append_with_waiting_labels(tmp_path, examples, 1200)
+    assert read_unused_labels(tmp_path, used) == inputs
+    assert report_dropped_labels(tmp_path, used) == []
+    assert sum(path.stat().st_size for path in tmp_path.glob("labels/*")) <= BYTES_MAX
+
+
+@pytest.mark.parametrize("cause", ["damage", "disk"])
+def test_lost_labels_of_a_compacted_segment_are_reported(tmp_path, examples, cause):
+    used, inputs = append_with_waiting_labels(tmp_path, examples, 400)
+    path = min(tmp_path.glob("labels/*.compacted"))
+    if cause == "damage":
+        path.write_bytes(path.read_bytes()[:-1] + b"x")
+    else:
+        with contextlib.closing(LabelLogWriter(tmp_path, BYTES_MAX, 1, lambda: used)) as writer:
+            while path.exists():
+                writer.append_record(LabelRecord(0, examples))
+    lost_count = len(inputs.keys() - read_unused_labels(tmp_path, used).keys())
+    reports = report_dropped_labels(tmp_path, used)
+    assert {item for item, _ in reports} == {cause}
+    assert sum(count for _, count in reports) == lost_count > 0
+    assert report_dropped_labels(tmp_path, used) == []

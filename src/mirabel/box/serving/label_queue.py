@@ -15,6 +15,7 @@ import msgspec
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_keys import LabelKeys
 from mirabel.box.storage.label_log import (
     SEGMENT_COUNT,
     LabelLogReader,
@@ -36,6 +37,7 @@ LOG_BYTES_MAX = 256 << 20
 # Bounds the copies that block the event loop, unless one label's rows are larger.
 RECORD_BYTES_MAX = 1 << 20
 _RECORD_ROW_COUNT_MAX = 256
+_UNMARKED_SEGMENT_COUNT = 2  # the newest, whose frames' marks a power cut may have lost
 
 # `duplicate`: an earlier boot stored the label. `failed`: the log does not have it.
 # `uncertain`: the log may have it, but an fsync failed.
@@ -107,6 +109,9 @@ class LabelQueue:
         self._reader = LabelLogReader(config.data_dir)
         self._earlier_keys: dict[int, int] = {}  # with their segments' numbers
         self._durable_keys: dict[int, set[int]] = {}  # of the segments that were needed, by number
+        self._data_dir = config.data_dir
+        self._stores_frames = config.server.stored_frames is not None
+        self._last_keys: LabelKeys | None = None
         threading.Thread(target=self._append_groups, name="labels", daemon=True).start()
 
     @property
@@ -162,9 +167,16 @@ class LabelQueue:
         for record in self._reader.read_records():
             self._earlier_keys |= dict.fromkeys(record.keys, self._reader.position.segment_number)
             time.sleep(0)  # releases the GIL to the event loop
+        if self._stores_frames:
+            self._last_keys = LabelKeys(self._data_dir)
+            numbers = sorted(set(self._earlier_keys.values()))[-_UNMARKED_SEGMENT_COUNT:]
+            read_keys = self._reader.read_durable_keys
+            self._last_keys.add_keys([key for number in numbers for key in read_keys(number)])
 
     def _find_earlier_state(self, key: int) -> WriteState | None:
         """Return `None` for a new label. An earlier server may have died before its fsync."""
+        if self._last_keys and key in self._last_keys:
+            return "duplicate"
         if (number := self._earlier_keys.get(key)) is None:
             return None
         if number not in self._durable_keys:
@@ -180,7 +192,7 @@ class LabelQueue:
         inputs, new_keys, earlier_states = [], [], []
         for write in writes:
             keys, earlier_state = write.compute_keys(), None
-            if self._earlier_keys:
+            if self._earlier_keys or self._last_keys:
                 earlier_state = next(filter(None, map(self._find_earlier_state, keys)), None)
             earlier_states.append(earlier_state)
             if earlier_state is None:

@@ -14,6 +14,7 @@ import numpy as np
 from mirabel.box.storage.label_segments import (
     estimate_positions,
     get_segment_range,
+    is_compacted,
     list_label_positions,
     list_log_files,
     locate_damaged_labels,
@@ -26,7 +27,8 @@ from mirabel.learning.training.position_ranges import POSITION_MAX, find_in_rang
 from mirabel.learning.training.unused_labels import UsedLabels
 
 _SUFFIX = ".evicted"
-_SEGMENT_SUFFIX = ".retired"  # of a tombstone that is the segment itself
+# Of a tombstone that is the segment itself, whole or compacted.
+_SEGMENT_SUFFIX, _COMPACTED_SUFFIX = ".retired", ".retired_part"
 
 
 def write_tombstone(segment_path: Path, used: UsedLabels) -> None:
@@ -34,18 +36,20 @@ def write_tombstone(segment_path: Path, used: UsedLabels) -> None:
 
     A segment that is damaged or unreadable, or on a full disk, is renamed to be its own tombstone.
     """
+    suffix = _COMPACTED_SUFFIX if is_compacted(segment_path) else _SEGMENT_SUFFIX
     try:
-        positions = np.array(list_label_positions(segment_path), np.int64)
-        if len(positions := positions[used.find_unused(positions)]):
+        found = [] if is_compacted(segment_path) else list_label_positions(segment_path)
+        if len(positions := list_lost_positions(*get_segment_range(segment_path), found, used)):
             _write_positions(segment_path, positions)
     except (OSError, ValueError):
         with contextlib.suppress(FileNotFoundError):
-            segment_path.rename(segment_path.with_suffix(_SEGMENT_SUFFIX))
+            segment_path.rename(segment_path.with_suffix(suffix))
 
 
 def list_tombstones(directory: Path) -> list[Path]:
     """Return them oldest first. Raise `OSError`."""
-    return [path for path in list_log_files(directory) if path.suffix in (_SUFFIX, _SEGMENT_SUFFIX)]
+    suffixes = (_SUFFIX, _SEGMENT_SUFFIX, _COMPACTED_SUFFIX)
+    return [path for path in list_log_files(directory) if path.suffix in suffixes]
 
 
 def read_tombstone(path: Path, used: UsedLabels, input_bytes: int) -> Array:
@@ -54,6 +58,8 @@ def read_tombstone(path: Path, used: UsedLabels, input_bytes: int) -> Array:
     if path.suffix == _SUFFIX or not content:
         positions: Array = np.frombuffer(content, "<i8", len(content) // 8)
         return np.compress(used.find_unused(positions), positions)
+    if path.suffix == _COMPACTED_SUFFIX:  # all of its labels are exceptions
+        return list_lost_positions(*get_segment_range(path), (), used)
     found, offset = [], 0
     for start, stop, body in [*read_bodies(path, 0, POSITION_MAX), (len(content), 0, b"")]:
         found += locate_damaged_labels(content[offset:start], first + offset, input_bytes, not body)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from mirabel.box.storage.label_segments import (
     estimate_positions,
     get_segment_range,
+    is_compacted,
     list_segments,
     locate_damaged_labels,
     read_bodies,
@@ -34,11 +35,27 @@ def find_holes(directory: Path, used: UsedLabels, end: int, input_bytes: int) ->
     for path in list_segments(directory):
         first, last = get_segment_range(path)
         if first < end and used.may_have_unused(first, last):
-            segment_holes, byte_count = _check_segment(path, end - first, input_bytes)
+            segment_holes, byte_count = (
+                _check_compacted(path)
+                if is_compacted(path)
+                else _check_segment(path, end - first, input_bytes)
+            )
             holes += segment_holes
             covered.append((first, first + byte_count))
     holes += [Hole(*item) for item in subtract_ranges(((0, end),), merge_ranges(covered))]
     return [hole for hole in holes if used.may_have_unused(hole.start, hole.stop)]
+
+
+def _check_compacted(path: Path) -> tuple[list[Hole], int]:
+    """As `_check_segment`. One checksum covers the file, and its size is that of its range."""
+    first, last = get_segment_range(path)
+    try:
+        is_intact = bool(list(read_bodies(path, 0, last - first)))
+    except FileNotFoundError:
+        raise
+    except OSError as error:
+        return [Hole(first, last, error=error)], last - first
+    return [] if is_intact else [Hole(first, last, (), path.stat().st_size)], last - first
 
 
 def _check_segment(path: Path, offset_max: int, input_bytes: int) -> tuple[list[Hole], int]:

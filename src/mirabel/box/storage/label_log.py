@@ -11,6 +11,7 @@ import functools
 import math
 import os
 import struct
+import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -22,17 +23,22 @@ import safetensors.numpy
 
 from mirabel.box.storage.evicted_labels import write_tombstone
 from mirabel.box.storage.label_segments import (
+    COMPACTED_SUFFIX,
     HEADER,
     LogPosition,
+    encode_compacted,
     get_log_directory,
+    get_segment_number,
     get_segment_range,
+    is_compacted,
     list_log_files,
     list_segments,
     pack_position,
     read_bodies,
+    read_row_count,
     unpack_position,
 )
-from mirabel.common.files import remove_obsolete_file, sync_directory
+from mirabel.common.files import remove_obsolete_file, sync_directory, write_atomically
 from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.position_ranges import (
@@ -48,6 +54,8 @@ _NARROW_FORMAT_VERSION = 3  # of a record with no list of boxes, which release 0
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
+_FILE_COUNT_MAX = 1024  # with the compacted segments
+_COMPACTED_FRACTION_MAX = 0.75  # of a segment's size
 
 # The newest segments stay before older ones with unused labels: they detect repeated labels.
 _RECENT_SEGMENT_COUNT = 2
@@ -75,7 +83,7 @@ def find_log_start(data_dir: Path) -> LogPosition:
     """Return the start of the oldest segment that has not been evicted."""
     with contextlib.suppress(OSError):
         if segments := list_segments(get_log_directory(data_dir)):
-            return LogPosition(int(segments[0].name), 0)
+            return LogPosition(get_segment_number(segments[0]), 0)
     return LogPosition(0, 0)
 
 
@@ -116,14 +124,7 @@ class LabelLogWriter:
 
     def append_record(self, record: LabelRecord) -> None:
         """As `append_body`."""
-        examples = record.examples
-        inputs = examples.inputs
-        columns = (examples.task_indices, examples.labels, examples.versions)
-        lists = [column.tolist() for column in (*columns, examples.is_wrong, examples.variants)]
-        rows, row_type = list(zip(*lists, strict=True)), (inputs.dtype, inputs.shape[1:])
-        self.append_body(
-            pack_record(record.wall_time_s, rows, inputs.tobytes(), record.keys, *row_type)
-        )
+        self.append_body(_encode_record(record))
 
     def append_body(self, body: bytes) -> None:
         """Store a `pack_record` durably, or raise `OSError`, after which it may be retried."""
@@ -196,7 +197,9 @@ class LabelLogWriter:
         self.close()
         self._directory.mkdir(mode=0o700, exist_ok=True)
         segments = list_segments(self._directory)
-        last_number = max(int(segments[-1].name) if segments else 0, self.end.segment_number)
+        last_number = max(
+            get_segment_number(segments[-1]) if segments else 0, self.end.segment_number
+        )
         number = max(last_number + 1, self._segment_number_min)
         self._segment_bytes = max(self._bytes_max // SEGMENT_COUNT, record_bytes)
         self._free_bytes = self._segment_bytes
@@ -209,20 +212,71 @@ class LabelLogWriter:
     def _evict_segments(self, paths: Sequence[Path]) -> None:
         """Make room for one more. The newest always stays, so that numbers are never reused."""
         sizes, used = {path: path.stat().st_size for path in paths}, self._read_used_labels()
+        exceptions = used.list_exceptions()
 
-        def has_unused_labels(path: Path) -> bool:
-            start = get_segment_range(path)[0]
-            return used.may_have_unused(start, start + sizes[path])
+        def has_room() -> bool:
+            whole_count = sum(not is_compacted(path) for path in sizes)
+            is_few = whole_count < SEGMENT_COUNT_MAX and len(sizes) < _FILE_COUNT_MAX
+            return is_few and self._segment_bytes + sum(sizes.values()) <= self._bytes_max
 
-        recent = paths[-_RECENT_SEGMENT_COUNT:]
-        for path in sorted(paths[:-1], key=lambda item: item in recent or has_unused_labels(item)):
-            total_bytes = self._segment_bytes + sum(sizes.values())
-            if total_bytes <= self._bytes_max and len(sizes) < SEGMENT_COUNT_MAX:
+        def list_unused_labels(path: Path) -> list[int] | None:
+            """Return `None` if only reading the segment can tell."""
+            first, last = get_segment_range(path)
+            if not is_compacted(path) and used.find_unused_ranges(((first, first + sizes[path]),)):
+                return None
+            start, stop = exceptions.searchsorted([first, last], "right")
+            return list(exceptions[start:stop].tolist())
+
+        if has_room():
+            return
+        unused = {path: list_unused_labels(path) for path in paths}
+        older = paths[:-_RECENT_SEGMENT_COUNT]
+        for path in sorted(older, key=lambda item: (unused[item] != [], is_compacted(item))):
+            if (positions := unused[path]) == []:
+                remove_obsolete_file(path)
+                del sizes[path]
+            elif positions and (content := _compact_segment(path, set(positions))):
+                with contextlib.suppress(OSError):
+                    write_atomically(new := path.with_suffix(COMPACTED_SUFFIX), content, mode=0o600)
+                    if new != path:
+                        remove_obsolete_file(path)
+                        del sizes[path]
+                    sizes[new], unused[new] = len(content), positions
+            if has_room():
                 return
-            if has_unused_labels(path):
+        for path in sorted(sizes)[:-1]:
+            if unused[path] != []:
                 write_tombstone(path, used)
             remove_obsolete_file(path)
             del sizes[path]
+            if has_room():
+                return
+
+
+def _compact_segment(path: Path, positions: set[int]) -> bytes | None:
+    """Return a file with only the labels at `positions`, or `None` if that gains little."""
+    first, records = get_segment_range(path)[0], []
+    try:
+        bytes_max = _COMPACTED_FRACTION_MAX * path.stat().st_size
+        for index, (_, stop, body) in enumerate(read_bodies(path, 0, POSITION_MAX)):
+            row_count = read_row_count(body)
+            if index == 0 and len(positions) * len(body) / row_count > bytes_max:
+                return None
+            start = stop + 1 - row_count
+            rows = [row for row in range(row_count) if first + start + row in positions]
+            if len(rows) == row_count:
+                records.append((stop, body))
+            elif rows and (record := _decode_record(body)):
+                for run in np.split(np.array(rows), np.flatnonzero(np.diff(rows) > 1) + 1):
+                    part = LabelRecord(record.wall_time_s, record.examples.select_rows(run))
+                    records.append((start + int(run[-1]), _encode_record(part)))
+            time.sleep(0)  # releases the GIL to the server's loop
+    except OSError:
+        return None
+    # A damaged record must stay, so that the agent finds its labels lost.
+    is_complete = sum(read_row_count(body) for _, body in records) == len(positions)
+    content = encode_compacted(records)
+    return content if is_complete and len(content) <= bytes_max else None
 
 
 class LabelLogReader:
@@ -241,7 +295,7 @@ class LabelLogReader:
 
     def read_records(self, end: LogPosition = LOG_POSITION_MAX) -> Iterator[LabelRecord]:
         for path, offset, offset_max in self._list_parts(self.position, end):
-            self.position = LogPosition(int(path.name), offset)
+            self.position = LogPosition(get_segment_number(path), offset)
             for record in self._read_part(path, offset, offset_max):
                 self.position = unpack_position(record.position)
                 yield record
@@ -258,6 +312,7 @@ class LabelLogReader:
     def read_durable_keys(self, segment_number: int) -> set[int]:
         """Fsync a segment, and return the keys that the disk then has in it. Raise `OSError`."""
         path = self._directory / f"{segment_number:012d}"
+        path = path if path.exists() else path.with_suffix(COMPACTED_SUFFIX)
         try:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
@@ -278,7 +333,7 @@ class LabelLogReader:
         except OSError as error:
             self.error, paths = error, []
         for path in paths:
-            if start.segment_number <= (number := int(path.name)) <= end.segment_number:
+            if start.segment_number <= (number := get_segment_number(path)) <= end.segment_number:
                 offset, offset_max = start.offset * (number == start.segment_number), None
                 if number == end.segment_number:
                     offset_max = end.offset
@@ -294,7 +349,8 @@ class LabelLogReader:
                 if record := _decode_record(body, first + stop):
                     self._add_read_range(first + start, first + (offset := stop))
                     yield record
-            if offset_max is None and offset == path.stat().st_size:
+            is_whole = offset > 0 if is_compacted(path) else offset == path.stat().st_size
+            if offset_max is None and is_whole:
                 self._add_read_range(first + offset, last)
         except FileNotFoundError:  # it was evicted
             pass
@@ -330,6 +386,15 @@ def _join_records(records: Sequence[LabelRecord]) -> LabelRecord:
         for field in dataclasses.fields(Examples)
     )
     return LabelRecord(records[-1].wall_time_s, Examples(*columns))
+
+
+def _encode_record(record: LabelRecord) -> bytes:
+    examples = record.examples
+    inputs = examples.inputs
+    columns = (examples.task_indices, examples.labels, examples.versions)
+    lists = [column.tolist() for column in (*columns, examples.is_wrong, examples.variants)]
+    rows, row_type = list(zip(*lists, strict=True)), (inputs.dtype, inputs.shape[1:])
+    return pack_record(record.wall_time_s, rows, inputs.tobytes(), record.keys, *row_type)
 
 
 def pack_record(

@@ -1,7 +1,8 @@
 """The files of the label log, their framing, and the positions of their labels.
 
 A label's position is an integer that orders the labels of the log, across restarts. A record's last
-label has the position of the record's end, and each label before it one less.
+label has the position of the record's end, and each label before it one less. A compacted segment
+has only the labels that were waiting, with the offsets that their records had.
 """
 
 import itertools
@@ -10,7 +11,7 @@ import re
 import statistics
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ import msgspec
 HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _RECORD_PREFIX = struct.Struct("<IIQ")  # and the length of its safetensors header
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
+COMPACTED_SUFFIX = ".compacted"
 _SEGMENT_BYTES_MAX = 1 << 36
 # Past this many damaged ranges the rest of a segment is one, which bounds `UsedLabels.gaps`.
 _DAMAGED_RANGE_COUNT_MAX = 8
@@ -44,7 +46,7 @@ def unpack_position(position: int) -> LogPosition:
 
 def get_segment_range(path: Path) -> tuple[int, int]:
     """Return the range of the positions that a segment, or its tombstone, can have."""
-    start = int(path.name[:12]) * _SEGMENT_BYTES_MAX
+    start = get_segment_number(path) * _SEGMENT_BYTES_MAX
     return start, start + _SEGMENT_BYTES_MAX
 
 
@@ -62,11 +64,42 @@ def list_log_files(directory: Path) -> list[Path]:
 
 
 def list_segments(directory: Path) -> list[Path]:
-    return [path for path in list_log_files(directory) if _SEGMENT_PATTERN.fullmatch(path.name)]
+    """A compaction that was interrupted leaves two files, of which this returns the whole one."""
+    segments: dict[str, Path] = {}
+    for path in list_log_files(directory):
+        if path.name[12:] in ("", COMPACTED_SUFFIX):
+            segments.setdefault(path.name[:12], path)
+    return list(segments.values())
+
+
+def get_segment_number(path: Path) -> int:
+    return int(path.name[:12])
+
+
+def is_compacted(path: Path) -> bool:
+    return path.name.endswith(COMPACTED_SUFFIX)
+
+
+def encode_compacted(records: Sequence[tuple[int, bytes]]) -> bytes:
+    """`records` are the offset of each record's end, and its body."""
+    content = msgspec.msgpack.encode(records)
+    return HEADER.pack(len(content), zlib.crc32(content)) + content
 
 
 def read_bodies(path: Path, offset: int, offset_max: int) -> Iterator[tuple[int, int, bytes]]:
     """Yield the start, the end and the body of each intact record between the two offsets."""
+    if not is_compacted(path):
+        yield from _read_frames(path, offset, offset_max)
+        return
+    for *_, content in _read_frames(path, 0, _SEGMENT_BYTES_MAX, damaged_count_max=0):
+        for stop, body in msgspec.msgpack.decode(content, type=list[tuple[int, bytes]]):
+            if offset < stop <= offset_max:
+                yield offset, (offset := stop), body
+
+
+def _read_frames(
+    path: Path, offset: int, offset_max: int, damaged_count_max: int = _DAMAGED_RANGE_COUNT_MAX
+) -> Iterator[tuple[int, int, bytes]]:
     with path.open("rb") as file:
         offset_max, damaged_count = min(offset_max, os.fstat(file.fileno()).st_size), 0
         file.seek(offset)
@@ -77,7 +110,7 @@ def read_bodies(path: Path, offset: int, offset_max: int) -> Iterator[tuple[int,
             if is_whole and zlib.crc32(body := file.read(length)) == checksum:
                 yield offset, (offset := offset + HEADER.size + length), body
                 continue
-            if (damaged_count := damaged_count + 1) > _DAMAGED_RANGE_COUNT_MAX:
+            if (damaged_count := damaged_count + 1) > damaged_count_max:
                 return
             file.seek(offset + 1)
             file.seek(offset := offset + 1 + _find_record(file.read(offset_max - offset - 1)))
