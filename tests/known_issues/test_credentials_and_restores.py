@@ -2,15 +2,19 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 import pytest
 
+from mirabel.cluster import joining
+from mirabel.cluster.join_tokens import create_token
 from mirabel.cluster.publishing import replace_gate_data
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.model.examples import LabelledData
 from mirabel.security.attestations import AttestationVerifier
 from mirabel.security.certificates import create_authority, derive_authority
+from mirabel.security.join_tokens import encode_join_token
 from tests.coordinator.test_restore_sources import (
     enroll_after_other_restore,
     restore_with_records,
@@ -55,3 +59,25 @@ async def test_frozen_fleet_keeps_only_the_newest_gate_data(tmp_path, monkeypatc
         if not (paths := list(replica.config.data_dir.glob("blobs/*.dataset"))):
             pytest.fail("the replica stores no dataset")
         assert len(paths) == 1
+
+
+@mark_known_issue("a gateway ends TLS, and a join sends the token's secret itself")
+async def test_gateway_that_relays_a_join_cannot_reuse_its_token(tmp_path, monkeypatch):
+    send_request, requests = joining._send_request, []
+
+    def record_and_send(*arguments):
+        requests.append(arguments[3])
+        return send_request(*arguments)
+
+    monkeypatch.setattr(joining, "_send_request", record_and_send)
+    async with run_embedded_replica(tmp_path, tls=True, shares_small_steps=False) as replica:
+        token, _ = await asyncio.to_thread(create_token, replica.operator, 2, 60)
+        (token_file := tmp_path / "token").write_text(encode_join_token(token))
+        await asyncio.to_thread(
+            joining.join_fleet, replica.urls[0], token_file, "a", tmp_path / "a"
+        )
+        body = msgspec.json.encode(msgspec.structs.replace(requests[0], box_id="thief"))
+        headers = {"Authorization": f"Join {'0' * 64}"}
+        assert (await replica.send_request("POST", "/v1/join", data=body, headers=headers))[
+            0
+        ] != 200

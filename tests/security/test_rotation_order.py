@@ -85,3 +85,9 @@ async def test_revoked_gateway_gets_no_new_key(replica):
     await run_command(replica, "revoke", "gateway-0")
     paths = rotation.renew_certificates(replica.layout)
     assert {path.parent.name for path in paths} == {"coordinator-0", "gateway-1"}
+
+
+async def test_authority_is_not_rotated_beside_a_node_that_signs_no_models(replica, monkeypatch):
+    monkeypatch.setattr("mirabel.coordinator.node.__version__", "0.4.0")
+    with pytest.raises(InputError, match=r"upgrade these nodes .*: coordinator-0"):
+        await run_command(replica, "rotate", "authority", "--step", "add")

@@ -5,10 +5,12 @@ A replica that does not answer is not checked, so the keys of a stopped fleet ca
 
 import contextlib
 import itertools
+import re
 from collections.abc import Iterator
 
 import msgspec
 
+from mirabel import __version__
 from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import (
@@ -18,7 +20,7 @@ from mirabel.cluster.operator_client import (
 )
 from mirabel.cluster.rotation import Step
 from mirabel.common.errors import InputError, OperationError
-from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX
+from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
 from mirabel.security.certificates import list_key_ids
 from mirabel.security.credentials import (
     AuthenticationError,
@@ -27,7 +29,9 @@ from mirabel.security.credentials import (
     read_secret,
     verify_credential,
 )
-from mirabel.wire.operator import KEYS_PATH, DeployedKeys
+from mirabel.wire.operator import KEYS_PATH, DeployedKeys, ReplicaStatus
+
+_UNATTESTED_RELEASE_PATTERN = re.compile(r"0\.[1-5]\.")
 
 
 def check_secret_step(layout: FleetLayout, step: Step) -> None:
@@ -53,10 +57,28 @@ def check_secret_step(layout: FleetLayout, step: Step) -> None:
 
 
 def check_authority_step(layout: FleetLayout, step: Step) -> None:
+    _check_releases(layout)
     if step != "add" and layout.next_authority_file.exists():
         [new_id] = list_key_ids(layout.next_authority_file.read_bytes())
         deployed = _read_deployed_keys(layout)
         _check_replicas({url: keys.authority_ids for url, keys in deployed.items()}, new_id, step)
+
+
+def _check_releases(layout: FleetLayout) -> None:
+    """Under a new authority, a box refuses a node that sends no attestations."""
+    versions: dict[str, str | None] = {}
+    with contextlib.suppress(InputError, OperationError):  # the credential may be lost
+        for status in OperatorClient(layout.operator_config_file).get_statuses().values():
+            if isinstance(status, ReplicaStatus):
+                gateways = [item for item in status.gateways if item.state != "revoked"]
+                versions |= {item.id: item.software_version for item in gateways}
+                versions[status.id] = status.software_version
+    if old_ids := [
+        key
+        for key, version in versions.items()
+        if version and version != __version__ and _UNATTESTED_RELEASE_PATTERN.match(version)
+    ]:
+        raise InputError(f"upgrade these nodes before `rotate authority`: {format_ids(old_ids)}")
 
 
 def _check_replicas(key_ids: dict[str, tuple[str, ...]], new_id: str, step: Step) -> None:
