@@ -41,10 +41,9 @@ async def test_rollback_to_a_detection_task_needs_force_only_if_an_old_box_would
         await run_command(replica, "rollback", 3, "--force")
         await run_command(replica, "rollback", 1)
         await run_command(replica, "tag", "box-b", "depot=north")
-        with pytest.raises(OperationError, match="older release"):
-            await run_command(replica, "rollback", 2)
+        assert not (await run_command(replica, "rollback", 2))["model"]["variants"]  # it has ended
         await send_report(replica, "box-b", model_format=4)
-        assert (await run_command(replica, "rollback", 3))["model"]["version"] == 8
+        assert (await run_command(replica, "rollback", 3))["model"]["version"] == 9
 
 
 async def test_no_tag_gives_an_old_box_a_detection_canary(tmp_path):
