@@ -302,6 +302,27 @@ async def test_old_unwritable_floor_does_not_lower_the_version(
     await box.wait_for_version(2)
 
 
+@pytest.mark.parametrize(
+    ("was_served", "is_current", "expected_version"),
+    [(True, True, 1), (False, True, 0), (True, False, 0)],
+)
+async def test_failed_floor_device_permits_only_a_current_version_that_was_served(
+    box, fleet, tmp_path, caplog, was_served, is_current, expected_version
+):
+    floor_file = tmp_path / "device" / "floor"
+    await box.boot(version_floor_file=floor_file)
+    await box.wait_for_version(1)
+    box.state.set_serving_version(int(was_served))
+    await box.stop()
+    shutil.rmtree(floor_file.parent)
+    floor_file.parent.touch()  # so nothing can be created in it
+    if not is_current:
+        fleet.commit_version()
+    await box.boot(version_floor_file=floor_file)
+    await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+    assert box.get_version() == expected_version
+
+
 async def test_old_read_only_floor_with_an_unwritable_selection_lowers_no_version(
     box, fleet, tmp_path, monkeypatch, caplog
 ):

@@ -23,7 +23,7 @@ async def install_tasks(box, *tasks):
     return version
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("fault", [None, "upgrade", "damage"])
 @pytest.mark.parametrize(
     ("task", "expected_labels"),
     [
@@ -33,7 +33,7 @@ async def install_tasks(box, *tasks):
     ],
 )
 async def test_labels_train_only_the_task_and_class_that_they_named(
-    box, fleet, task, expected_labels, is_upgraded
+    box, fleet, task, expected_labels, fault
 ):
     model = fleet.model
     await box.boot()
@@ -48,11 +48,14 @@ async def test_labels_train_only_the_task_and_class_that_they_named(
     )
     with contextlib.closing(LabelLogWriter(box.data_dir, 1 << 20)) as writer:
         writer.append_record(LabelRecord(time.time(), examples))
-    if is_upgraded:
-        (box.data_dir / "tasks.json").unlink(missing_ok=True)
+    if fault == "upgrade":
+        for path in box.data_dir.glob("tasks*.json"):
+            path.unlink()
     await install_tasks(box)
     await box.boot()
     await install_tasks(box, task)
+    if fault == "damage":
+        (box.data_dir / "tasks.json").write_bytes(bytes(100))
 
     learner = Mock()
     trainer = Trainer(box.data_dir, model, lambda _: learner, Mock(), Mock(), SharedState(model))

@@ -1,5 +1,6 @@
 """Start-up, model swaps, deadlines and shutdown of a real server."""
 
+import contextlib
 import gc
 import os
 import signal
@@ -8,9 +9,11 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pytest
 
+from mirabel.box.serving.server import _Server
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
 from tests.support.host_timing import (
@@ -23,6 +26,8 @@ from tests.support.serving import (
     INFER_PATH,
     SPEC,
     Reply,
+    ServerProcess,
+    create_config,
     create_images,
     create_json_body,
     encode_inference,
@@ -112,6 +117,22 @@ def test_model_too_slow_for_the_deadline_is_reported(tmp_path):
         server.announce_model(1)
         assert server.wait_for_exit() == 1
         assert "one row takes 9 ms, but deadline_ms is 10" in server.read_log()
+
+
+def test_box_with_a_floor_outlasts_a_first_version_that_is_too_slow(tmp_path, monkeypatch):
+    def calibrate_device(server, loaded, measure_batch):
+        return "too slow" if loaded.version == 1 else original(server, loaded, measure_batch)
+
+    original = _Server._calibrate_device
+    monkeypatch.setattr(_Server, "_calibrate_device", calibrate_device)
+    floor_file = tmp_path.with_name("floor")  # the server does not use it
+    config = msgspec.structs.replace(create_config(tmp_path), version_floor_file=floor_file)
+    with contextlib.closing(ServerProcess(config)) as server:
+        server.announce_model(1)
+        wait_until(lambda: server.shared_state.get_load_failure()[0])
+        assert "no_model" in server.send_request(encode_inference(IMAGE)).document["error"]
+        server.serve_model(2)
+        assert server.send_request(encode_inference(IMAGE)).status == 200
 
 
 class SlowBackbone(Perceptron):

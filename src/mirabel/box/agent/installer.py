@@ -28,6 +28,7 @@ from mirabel.box.storage.models import (
     VersionFloor,
     read_base_digest,
 )
+from mirabel.box.storage.swap_log import read_periods
 from mirabel.box.storage.task_history import TaskHistory, read_task_history, write_task_history
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
@@ -78,6 +79,7 @@ class ModelInstaller:
         self._read_failure_count = 0  # of the server and the trainer
         self._is_damage_suspected = False
         self._has_read_current_version = False
+        self._last_served_version: int | None = None  # by an earlier boot, once it was needed
         # The announcement outlives an agent, so a restarted agent needs no new proof.
         proof = self._get_announced_version() or (self._floor and self._floor.read_version())
         self.planner.minimum_version = max(proof or 0, newest_version)
@@ -349,7 +351,12 @@ class ModelInstaller:
                 await self._context.disk.run(self._raise_floor, self._floor, selection)
             except OSError:
                 if not self._get_announced_version():
-                    self._announce_floor_version(self._floor.read_version())
+                    version = self._floor.read_version()
+                    # A version that was served has raised the floor, which is now unreadable.
+                    if version is None and self._has_read_current_version:
+                        was_served = await self._context.disk.run(self._was_served, file.version)
+                        version = file.version if was_served else None
+                    self._announce_floor_version(version)
                 raise
         elif selection != self._selected:
             await self._context.disk.run(self._store.write_selection, selection)
@@ -366,6 +373,12 @@ class ModelInstaller:
             if self._selected is not None and self._selected != selection:
                 self._store.write_selection(self._selected)
             raise
+
+    def _was_served(self, version: int) -> bool:
+        if self._last_served_version is None:
+            periods = read_periods(self._context.config.data_dir, time.time())
+            self._last_served_version = periods[-1].version if periods else 0
+        return version == self._last_served_version
 
     def _announce_floor_version(self, version: int | None) -> None:
         """Serve the version of a floor that cannot be raised, if no newer one was ever announced.

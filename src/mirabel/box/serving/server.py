@@ -302,7 +302,10 @@ class _Server:
         if isinstance(latency, str):
             self._shared_state.record_load_failure(loaded.version, loaded.variant, latency)
             if self._engine.core is None:
-                raise OperationError(latency)
+                # A floor's version may be outdated, and an exit would end the next one's download.
+                if self._config.version_floor_file is None:
+                    raise OperationError(latency)
+                self._engine.next_loaded = None
             logger.error("model_load_failed", extra={"version": loaded.version, "error": latency})
             return
         latency.worker_count = loaded.worker_count

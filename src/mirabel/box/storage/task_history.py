@@ -20,7 +20,7 @@ from mirabel.learning.model.spec import NO_LABEL, TaskSpec, find_task_conflict
 
 logger = logging.getLogger(__name__)
 
-_FILE_NAME = "tasks.json"
+_FILE_NAMES = ("tasks.json", "tasks.copy.json")  # in the order of writing
 
 
 class _IndexChange(Message, frozen=True):
@@ -66,19 +66,25 @@ class TaskHistory(Message, frozen=True):
 
 
 def read_task_history(data_dir: Path) -> TaskHistory:
-    """Return an empty history if the file is missing or unreadable."""
-    try:
-        return msgspec.json.decode((data_dir / _FILE_NAME).read_bytes(), type=TaskHistory)
-    except FileNotFoundError:
-        pass
-    except (OSError, ValueError) as error:
-        logger.error("task_history_corrupt", extra={"error": str(error)})
-    return TaskHistory(1)
+    """Return an empty history if both copies are missing or unreadable."""
+    histories = (_read_file(data_dir / name) for name in _FILE_NAMES)
+    return next((item for item in histories if item is not None), TaskHistory(1))
 
 
 def write_task_history(data_dir: Path, history: TaskHistory) -> None:
-    if history != read_task_history(data_dir):
-        write_atomically(data_dir / _FILE_NAME, msgspec.json.encode(history))
+    for name in _FILE_NAMES:
+        if history != _read_file(data_dir / name):
+            write_atomically(data_dir / name, msgspec.json.encode(history))
+
+
+def _read_file(path: Path) -> TaskHistory | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=TaskHistory)
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError) as error:
+        logger.error("task_history_corrupt", extra={"path": path, "error": str(error)})
+    return None
 
 
 def _compute_label_limit(old: TaskSpec, new: TaskSpec) -> int:

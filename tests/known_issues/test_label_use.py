@@ -1,0 +1,74 @@
+"""Labels that a restore, an old disk or a deletion loses or repeats, and boots that never serve."""
+
+import json
+import shutil
+
+import safetensors.numpy
+
+from mirabel.box.storage.task_history import TaskHistory
+from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.wire.boxes import UploadStatus
+from tests.box.agent.conftest import box, fleet  # noqa: F401
+from tests.box.agent.test_label_faults import count_labels, get_segments
+from tests.support.known_issues import mark_known_issue
+from tests.support.label_life import run_faulty_box
+from tests.support.virtual_box import MODEL
+
+
+@mark_known_issue("a box records which labels only its last update counted")
+def test_labels_of_rounds_that_a_restore_undoes_train_again(tmp_path):
+    async def run_history(virtual_box):
+        for _ in range(2):
+            await count_labels(virtual_box)
+        coordinators = virtual_box.coordinators
+        coordinators.verdicts = dict.fromkeys(coordinators.verdicts, UploadStatus("absent"))
+        virtual_box.judge.counted.clear()
+        coordinators.replace_model(MODEL)
+
+    run_faulty_box(tmp_path, run_history)
+
+
+@mark_known_issue("only the box records which of its labels have counted")
+def test_labels_of_an_old_disk_count_once(tmp_path):
+    async def run_history(virtual_box):
+        await virtual_box.post_labels(12)
+        shutil.copytree(data_dir := virtual_box.config.data_dir, tmp_path / "copy")
+        await count_labels(virtual_box)
+        await virtual_box.stop()
+        shutil.rmtree(data_dir)
+        shutil.copytree(tmp_path / "copy", data_dir)
+        await virtual_box.boot()
+
+    run_faulty_box(tmp_path, run_history)
+
+
+@mark_known_issue("only the segment records the labels that no update has passed")
+def test_new_labels_of_a_deleted_segment_are_reported(tmp_path):
+    async def run_history(virtual_box):
+        await virtual_box.post_labels(12)
+        await virtual_box.stop()
+        get_segments(virtual_box)[0].unlink()
+        await virtual_box.boot()
+
+    run_faulty_box(tmp_path, run_history)
+
+
+@mark_known_issue("a class with no name is known only by its index")
+def test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meaning():
+    history = TaskHistory(1)
+    for version, class_count in enumerate((3, 4, 3, 4), 1):  # the third is the restore
+        history = history.add_version(version, (TaskSpec("weather", class_count),))
+    assert 4 in [change.version for change in history.changes]
+
+
+@mark_known_issue("nothing outside its disk shows that the box never served the newer version")
+async def test_box_that_cannot_load_the_current_format_serves_after_a_reboot(box, fleet):  # noqa: F811
+    await box.boot()
+    await box.wait_for_version(1)
+    metadata = {_METADATA_KEY: json.dumps({"format": NEWEST_FORMAT + 1})}
+    content = safetensors.numpy.save(dict(fleet.model.initialize_weights(2)), metadata)
+    fleet.add_version(fleet.add_file(content))
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 4)
+    assert box.get_version() == 1
