@@ -1,7 +1,9 @@
 """Open faults in the choice of the model that answers a camera."""
 
-from tests.support.conditions import MIXED_REFERENCE, Bus
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
+from tests.support.conditions import FRONT, MIXED_REFERENCE, OFFERS, Bus
 from tests.support.known_issues import mark_known_issue
+from tests.support.selection import Box, create_offer
 
 
 @mark_known_issue("gate data of several conditions makes the signatures of other drifts alike")
@@ -10,3 +12,17 @@ def test_gate_data_with_night_frames_does_not_give_haze_the_variant_of_glare():
     bus.start_version(input_reference=MIXED_REFERENCE)
     bus.run(10, "day")
     assert not bus.run(20, "haze").any()
+
+
+@mark_known_issue("a request for all tasks takes one pass of one model")
+def test_labels_of_one_task_do_not_move_the_other_tasks_of_a_request_for_all():
+    box = Box(create_offer(1))
+    box.cameras = (ALL_TASKS_CAMERA,)
+    box.run(60, [0.8, 0.1])
+    assert 1 in box.selector.stable_task_indices or box.selector.variant == 0
+
+
+@mark_known_issue("on the stable model alone, labels of mistakes look like a severe drift")
+def test_first_labels_of_mistakes_alone_move_no_camera():
+    bus = Bus(offers=OFFERS[2:])
+    assert not bus.run(150, "day", labelled=(FRONT,), only_mistakes=True).any()

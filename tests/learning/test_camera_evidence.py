@@ -79,6 +79,28 @@ def test_drift_that_only_labels_show_moves_only_its_camera(labelled):
         assert condition != "tilt" or bus.get_models()[0] == TILT_VARIANT
 
 
+def test_late_labels_move_no_camera_although_the_gate_s_data_has_their_condition():
+    bus = Bus()
+    bus.start_version(input_reference=MIXED_REFERENCE)
+    bus.run(10, "day")
+    bus.post_labels(FRONT, *draw_frames(bus.generator, "night", 40))
+    assert not bus.run(20, "day").any()
+
+
+def test_new_camera_has_the_stable_model_before_its_first_frame():
+    bus = create_night_bus()
+    for _ in range(2):
+        assert (bus.get_models(), REAR + 1 in bus.selector.stable_cameras) == ((1, 1), True)
+        bus.reboot()
+
+
+def test_few_scenes_move_no_box_since_its_label_filter_needs_a_view():
+    bus = Bus()
+    bus.selector.observe_frames(0, np.arange(3.0), draw_frames(bus.generator, "night", 3)[0])
+    bus.selector.review_choice(3.0)
+    assert bus.selector.requested_variant is None
+
+
 def test_founder_moves_only_the_camera_whose_labels_alarmed():
     bus = create_tilted_bus(offers=())
     bus.start_version(TILT_VARIANT, variants=OFFERS)
@@ -90,6 +112,17 @@ def test_second_camera_joins_and_leaves_by_its_own_labels():
     for rear, expected in (("tilt", TILT_VARIANT), ("day", 0)):
         bus.run(60, "tilt", rear, (FRONT, REAR))
         assert bus.get_models() == (TILT_VARIANT, expected)
+
+
+@pytest.mark.parametrize(("condition", "expected"), [("day", 0), ("night", NIGHT_VARIANT)])
+def test_labels_of_mistakes_alone_leave_the_choice_to_the_frames(condition, expected):
+    bus = Bus()
+    bus.run(150, condition, labelled=(FRONT, REAR), only_mistakes=True)
+    bus.selector.take_switches()
+    bus.run(60, condition, labelled=(FRONT, REAR), only_mistakes=True)
+    assert (bus.get_models(), bus.selector.take_switches()) == ((expected,) * 2, [])
+    bus.run(30, "tilt", labelled=(FRONT, REAR))
+    assert bus.get_models() == (TILT_VARIANT,) * 2
 
 
 def test_labels_with_no_camera_move_none_of_two():
@@ -159,7 +192,9 @@ def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(se
     bus.run(10, "day")
     conditions = ["day", "day"]
     for _ in range(8):
-        event = generator.choice(["none", "reboot", "gate_data", "late_labels", "labels"])
+        event = generator.choice(
+            ["none", "reboot", "gate_data", "late_labels", "labels", "mistakes"]
+        )
         if event == "reboot":
             bus.reboot()
         elif event == "gate_data":
@@ -177,5 +212,10 @@ def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(se
         labelled = (FRONT, REAR) if has_tilt else (FRONT,) * (event == "labels")
         if "tilt" in previous:
             bus.run(60, *conditions, labelled)
-        losses = bus.run(40, *conditions, labelled)[SETTLING_TICK_COUNT:].mean(axis=0)
+        only_mistakes = event == "mistakes" and not has_tilt
+        if only_mistakes:  # tests/known_issues/test_selection.py shows the cost of the first ones
+            bus.run(150, *conditions, labelled := (FRONT, REAR), only_mistakes)
+        losses = bus.run(40, *conditions, labelled, only_mistakes)[SETTLING_TICK_COUNT:].mean(
+            axis=0
+        )
         assert (losses <= 0.005).all(), (previous, conditions, event, losses)

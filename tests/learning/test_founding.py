@@ -105,6 +105,7 @@ def test_single_late_labels_wait_until_three_boxes_have_one(has_variant):
     (variant,) = result.table.variants
     assert (variant.contributor_count, variant.private_box_ids) == (3, None)
     assert not any(variant.error_rates)
+    assert not variant.assigned_box_ids  # which would move their cameras
 
 
 def route_single_frames(brightnesses, seed, label_count):

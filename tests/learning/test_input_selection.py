@@ -160,6 +160,16 @@ def test_alternating_camera_beside_a_drifted_one_gets_the_model_of_most_of_its_s
     assert [box.selector.get_camera_model(camera) for camera in (FRONT, REAR)] == [1, expected]
 
 
+@pytest.mark.parametrize(("brightness", "expected"), [(DAY, {1}), (NIGHT, set())])
+def test_labels_alone_move_no_other_task_of_their_camera(brightness, expected):
+    box = create_unlabelled_box(create_offer(1, brightness=brightness), cameras=(FRONT,))
+    box.selector.inputs.cameras[FRONT].monitor.task_mask = 0b11
+    box.run(10, [])
+    box.tasks, box.brightnesses[0] = (0,), brightness
+    assert box.run(40, [0.8, 0.1], brightness) == 1
+    assert box.selector.list_divided_tasks() == expected
+
+
 def test_absent_camera_does_not_keep_the_others_from_their_variant():
     offers = (create_offer(1, brightness=NIGHT), create_offer(2, brightness=FOG))
     box = create_unlabelled_box(*offers, cameras=(FRONT, REAR))

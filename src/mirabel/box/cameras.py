@@ -1,4 +1,4 @@
-"""Each camera's counters and latest frames, in shared memory. Only the server writes.
+"""Each camera's counters and latest frames, in shared memory. Only the server writes those.
 
 The server copies a sampled frame and computes nothing. The agent and the trainer read the copies.
 """
@@ -57,6 +57,7 @@ class CameraTable:
         self._request_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
         self._failure_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
         self._task_masks = _allocate_words(_CAMERA_COUNT).cast("Q")
+        self._stable_task_mask = _allocate_words(1).cast("Q")  # the agent writes it
         names = mmap.mmap(-1, _CAMERA_COUNT * _NAME_BYTES_MAX)
         self._names = np.frombuffer(names, f"S{_NAME_BYTES_MAX}")
         self._cameras_by_name: dict[str, int] = {}  # the server's
@@ -84,6 +85,11 @@ class CameraTable:
             self._request_times_s[camera] = now_s
         return camera
 
+    def select_answering_camera(self, camera: int, task_indices: tuple[int, ...]) -> int:
+        """Return the camera whose model answers a request: its own, or a stable task's route."""
+        is_stable = len(task_indices) == 1 and self._stable_task_mask[0] >> task_indices[0] & 1
+        return task_indices[0] if is_stable else camera
+
     def record_failure(self, camera: int, now_s: float) -> None:
         self._failure_times_s[camera] = now_s
 
@@ -107,6 +113,10 @@ class CameraTable:
         return camera
 
     # Called in the agent or the trainer.
+
+    def set_stable_tasks(self, task_indices: Iterable[int]) -> None:
+        """The stable model answers these tasks' routes, and now also their named cameras."""
+        self._stable_task_mask[0] = sum(1 << task for task in task_indices)
 
     def get_name(self, camera: int) -> str:
         name: str = self._names[camera].decode(errors="replace")  # it may be half written

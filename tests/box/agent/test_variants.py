@@ -9,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.box.agent import model_planner
+from mirabel.box.agent.byte_budget import ByteBudget, Priority
+from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.variants.signatures import create_reference, describe_frames, encode_signature
 from mirabel.learning.variants.trials import TrialResult, TrialScore
@@ -320,3 +322,42 @@ async def test_camera_is_drifted_while_its_variant_cannot_be_downloaded(box, fle
     count = len(fleet.reports)
     await wait_until_async(lambda: cameras.send_frame(DARK) == 0 and fleet.reports[count + 1 :])
     assert fleet.reports[-1].drift.cameras == (CameraStatus(0, "drifted", 0),)
+
+
+async def test_new_camera_gets_the_stable_model_on_a_low_budget(box, fleet, monkeypatch):
+    cameras = Cameras(box, fleet)
+    await box.wait_for_version(3)
+    await wait_until_async(lambda: cameras.send_frame(DARK, "road") == 1)
+    monkeypatch.setattr(ByteBudget, "allows_transfer", lambda _, x, __: x < Priority.UPLOAD)
+    offer = replace(cameras.offer, is_harmless=True, task_indices=(0,))
+    fleet.add_version(fleet.pointers[-1].digest, variants=(offer,))
+    await box.wait_for_version(4, variant=1)
+    await wait_until_async(
+        lambda: [cameras.send_frame(DARK, "road"), cameras.send_frame(BRIGHT, "door")] == [1, 0]
+    )
+
+
+@pytest.mark.parametrize("has_reboot", [False, True])
+async def test_camera_leaves_its_variant_while_a_download_hangs(
+    box, fleet, monkeypatch, has_reboot
+):
+    cameras, is_downloading = Cameras(box, fleet), asyncio.Event()
+    await box.wait_for_version(3)
+    await wait_until_async(lambda: cameras.send_frame(DARK) == 1)
+    offer = replace(cameras.offer, is_harmless=True, task_indices=(0,))
+    fleet.add_version(fleet.pointers[-1].digest, variants=(offer,), trains_scales=True)
+    await box.wait_for_version(4, variant=1)
+    await wait_until_async(lambda: box.state.get_announcement().stable_path)
+
+    async def hang_download(*_):
+        is_downloading.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(ModelDownloader, "fetch_model", hang_download)
+    fleet.commit_version()
+    if has_reboot:
+        await box.boot(version_floor_file=box.config.version_floor_file)
+        await box.wait_for_version(4, variant=1)
+    await wait_until_async(is_downloading.is_set)
+    await wait_until_async(lambda: cameras.send_frame(BRIGHT) == 0)
+    assert box.state.get_announcement().version == 4

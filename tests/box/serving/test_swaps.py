@@ -101,3 +101,15 @@ def test_current_version_can_be_pinned_during_a_swap_between_its_variants(tmp_pa
             )
         request = encode_inference(IMAGE, "/v2/models/doors/versions/1/infer")
         assert client.send_request(request).status == 200
+
+
+def test_stable_task_of_a_named_camera_gets_the_stable_model(tmp_path):
+    with run_metered_server(tmp_path) as server:
+        server.shared_state.cameras.set_stable_tasks([1])
+        announce_variant(server, (1,))
+        wait_until(lambda: server.shared_state.list_swaps()[-1].variant == 1)
+        options = {"parameters": {"camera": "front"}}
+        requests = [encode_inference(IMAGE, *path, **options) for path in ((), (DOORS_PATH,))]
+        replies = [server.send_request(item).document for item in requests]
+        assert [item["parameters"]["model_variant"] for item in replies] == [1, 0]
+        assert [item.name for item in server.shared_state.cameras.list_cameras()] == ["front"]

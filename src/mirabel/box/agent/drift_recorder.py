@@ -49,6 +49,7 @@ class DriftRecorder:
             state.alarm_count[0] += 1
         for task in range(len(detectors)):
             state.drift_alarms[task] = int(task in alarmed)
+        state.cameras.set_stable_tasks(selector.list_divided_tasks())
         state.has_drift[0] = int(selector.has_drift)
         for variant, task_indices, reason in selector.take_switches():
             extra = {"variant": variant, "task_indices": sorted(task_indices), "reason": reason}

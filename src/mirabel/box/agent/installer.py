@@ -32,7 +32,7 @@ from mirabel.box.storage.swap_log import read_periods
 from mirabel.box.storage.task_history import TaskHistory, read_task_history, write_task_history
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
-from mirabel.learning.exchange.variants import ModelPointer
+from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.model import InvalidModelError
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.report_timing import get_report_interval_s
@@ -60,7 +60,8 @@ class ModelInstaller:
         self._floor = config.version_floor_file and VersionFloor(
             config.version_floor_file, config.fleet.fleet_id
         )
-        self._signal = Signal()
+        self._signal, self._choice_signal = Signal(), Signal()
+        self._announcement_lock = asyncio.Lock()
         self._choice: object = (None, (None, ()), False)  # at the last `review_choice`
         self._selected, files = self._store.read_selection(), self._store.list_models()
         newest_version = max((file.version for file in files), default=0)
@@ -108,6 +109,7 @@ class ModelInstaller:
         choice = (planner.plan_fetch(), planner.get_stable_cameras(), planner.selector.has_drift)
         if choice != self._choice:
             self._choice = choice
+            self._choice_signal.notify()
             self._signal.notify()
 
     def offer_newer_pointer(self, pointer: ModelPointer) -> None:
@@ -126,6 +128,23 @@ class ModelInstaller:
             self._signal.notify()
 
     async def run(self) -> None:
+        tasks = [asyncio.create_task(x) for x in (self._run_fetches(), self._run_announcements())]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _run_announcements(self) -> None:
+        """A camera changes its model also while a download lasts, fails or waits for the budget."""
+        while True:
+            await self._choice_signal.wait()
+            async with self._announcement_lock:
+                installed = self.planner.installed
+                if installed and installed.version == self._get_announced_version():
+                    await self._store_and_announce_selection()
+
+    async def _run_fetches(self) -> None:
         failures = FailureLog("model_install")
         round_period_s = self._context.config.fleet.round_period_s
         retry_max_s = get_report_interval_s(round_period_s)
@@ -180,7 +199,7 @@ class ModelInstaller:
             is_affordable = context.budget.allows_transfer(
                 Priority.UPLOAD, context.budget.model_bytes
             )
-            if fetch.is_candidate and not is_affordable:
+            if not is_affordable and self.planner.is_optional(fetch):
                 return
             # On a slow link, a download that started again at each version would never finish.
             unfinished = self._unfinished if self._downloader.has_progress() else None
@@ -337,12 +356,18 @@ class ModelInstaller:
         self._is_minimum_proven = self._has_read_current_version = True
 
     async def _announce_installed_model(self) -> None:
+        async with self._announcement_lock:
+            await self._store_and_announce_selection()
+
+    async def _store_and_announce_selection(self) -> None:
         file = self.planner.installed
         if not (file and self._is_minimum_proven and file.version >= self.planner.minimum_version):
             return
         with contextlib.suppress(OSError):
             self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
         stable, tasks = self.planner.get_stable_cameras()
+        if not self.planner.is_on_canary:  # after a boot, a camera may come to need it
+            stable = self.planner.candidates.get(STABLE)
         get_name = self._context.shared_state.cameras.get_name
         names = {index: name for index in tasks if (name := get_name(index))}
         selection = Selection(1, file, stable, tasks, self.planner.create_stored_pointer(), names)
@@ -397,7 +422,11 @@ class ModelInstaller:
     def _announce_selection(self, selection: Selection) -> None:
         file = selection.file
         announcement = Announcement(file.version, self._store.get_path(file), file.variant)
-        if selection.stable is not None and selection.stable.version == file.version:
+        if (
+            selection.stable_task_indices
+            and selection.stable
+            and selection.stable.version == file.version
+        ):
             announcement = announcement._replace(
                 stable_path=self._store.get_path(selection.stable),
                 stable_cameras=selection.stable_task_indices,

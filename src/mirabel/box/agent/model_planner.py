@@ -11,6 +11,7 @@ from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.label_turns import (
     LabelTurn,
+    TurnSchedule,
     WaitingLabels,
     choose_turn,
     has_recent_drift,
@@ -47,6 +48,7 @@ class ModelPlanner:
         # The box may have served this version.
         self.minimum_version = max((file.version for file in self.files), default=0)
         self.pointer: ModelPointer | None = None  # the newest version that the box knows of
+        self._previous_pointer: ModelPointer | None = None  # of `installed`, if that is older
         self.turn: LabelTurn | None = None  # of the open round
         self._restored_cameras: frozenset[int] = frozenset()
 
@@ -61,15 +63,19 @@ class ModelPlanner:
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
         if self.pointer is None or pointer.version >= self.pointer.version:
-            self.pointer = pointer
+            self._previous_pointer, self.pointer = self._get_installed_pointer(), pointer
             self.selector.inputs.accept_reference(pointer.input_reference)
+
+    def _get_installed_pointer(self) -> ModelPointer | None:
+        """The box chooses within its installed version until it has fetched a newer one."""
+        version = self.installed.version if self.installed else None
+        pointers = (self.pointer, self._previous_pointer)
+        return next((item for item in pointers if item and item.version == version), None)
 
     def create_stored_pointer(self) -> ModelPointer | None:
         """Return what a new planner needs to choose among the installed version's variants."""
-        pointer, installed, inputs = self.pointer, self.installed, self.selector.inputs
-        if not (
-            pointer and installed and pointer.version == installed.version and inputs.positions
-        ):
+        pointer, inputs = self._get_installed_pointer(), self.selector.inputs
+        if not (pointer and inputs.positions):
             return None
         reference = inputs.space.reference if inputs.space and inputs.has_gate_reference else b""
         return replace(pointer, input_reference=reference)
@@ -83,10 +89,14 @@ class ModelPlanner:
 
     def review_choice(self, now_s: float) -> None:
         """Let the selector act on the installed model. To it, a canary is no variant at all."""
-        pointer, installed = self.pointer, self.installed
-        if pointer and installed and pointer.version == installed.version:
+        pointer, installed = self._get_installed_pointer(), self.installed
+        # Only a new selector has not had the pointer of an older version.
+        if pointer and installed and (pointer is self.pointer or self.selector.version == 0):
             # The pointer omits the installed canary once the box's tag is removed.
-            if self.is_on_canary or installed.variant not in pointer.models:
+            if (
+                _find_canary(pointer) == installed.variant
+                or installed.variant not in pointer.models
+            ):
                 # A command gave the box its canary, so the stable model's alarms end.
                 empty = ModelPointer(pointer.version, "", command_version=pointer.version)
                 self.selector.start_model(empty, STABLE, now_s)
@@ -117,6 +127,12 @@ class ModelPlanner:
             restored = frozenset(index for index in restored if index < ALL_TASKS_CAMERA)
         return tuple(sorted(restored.union(selector.stable_cameras)))
 
+    def is_optional(self, fetch: Fetch) -> bool:
+        """Return whether `fetch` costs bytes that no camera needs now."""
+        is_needed = fetch.file.variant == STABLE and bool(self.selector.stable_cameras)
+        is_stored = any(file.digest == fetch.file.digest for file in self.files)
+        return fetch.is_candidate and not (is_needed or is_stored)
+
     def is_worth_finishing(self, fetch: Fetch) -> bool:
         """Return whether `fetch` is an earlier version of the model that the box needs now.
 
@@ -138,10 +154,13 @@ class ModelPlanner:
         files = tuple(map(self.candidates.get, trial.variants if trial else ()))
         return () if None in files else tuple(filter(None, files))
 
-    def start_turn(self, labels: WaitingLabels, round_number: int, onset_max_s: float) -> None:
+    def start_turn(
+        self, labels: WaitingLabels, round_number: int, onset_max_s: float, schedule: TurnSchedule
+    ) -> None:
         if self.pointer is not None:
             variants = [key for key, item in self.pointer.models.items() if not item.canary]
-            self.turn = choose_turn(labels, self.selector, variants, round_number, onset_max_s)
+            turn = choose_turn(labels, self.selector, variants, round_number, onset_max_s)
+            self.turn = turn if schedule.admit_turn(self.selector, turn) else None
 
     def get_turn(self) -> tuple[LabelTurn, ModelFile] | None:
         """Return the turn and its base, once that is here, and unless a drift has begun since."""
@@ -167,7 +186,8 @@ class ModelPlanner:
             target = selector.requested_variant
         if (version, variant) != (pointer.version, target if target in files else STABLE):
             return Fetch(files.get(target, files[STABLE]), False)
-        needed = [STABLE] if selector.stable_cameras else []
+        # A variant of scales harms other frames, so its drift must be able to end without coverage.
+        needed = [STABLE] if selector.stable_cameras or pointer.trains_scales else []
         needed += selector.trial.variants if selector.trial else ()
         needed += [self.turn.variant] if self.turn and self.turn.variant in files else []
         missing = (key for key in needed if key != variant and key not in self.candidates)
@@ -176,13 +196,14 @@ class ModelPlanner:
     def remove_obsolete_files(self, targets: Collection[ModelFile] = ()) -> None:
         """Remove from `files` those to delete before `targets`, or one other file, are written.
 
-        The installed file stays, because the server may not have read it yet. So does a file of
-        the highest version, which bounds the version even if its content is corrupt.
+        The installed file stays, because the server may not have read it yet, and so does its
+        stable model. So does a file of the highest version, which bounds the version even if its
+        content is corrupt.
         """
         has_variants = self.pointer is not None and len(self.pointer.models) > 1
         files = sorted(self.files - {*targets}, key=lambda file: (file == self.installed, file))
         kept_count = FILE_COUNT_MAX - max(len(targets), 1) if has_variants else 1
-        self.files.difference_update(files[:-kept_count])
+        self.files -= {*files[:-kept_count]} - {self.candidates.get(STABLE)}
 
     def finish_fetch(self, fetch: Fetch) -> None:
         """Call this once the file is verified and durable."""

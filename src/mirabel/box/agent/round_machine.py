@@ -34,10 +34,10 @@ from mirabel.learning.training.position_ranges import Ranges
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.label_turns import (
     LabelTurn,
+    TurnSchedule,
     WaitingLabels,
     get_onset_max_s,
     has_recent_drift,
-    is_turn_round,
 )
 from mirabel.scheduling.cohorts import compute_group
 from mirabel.scheduling.report_timing import get_report_interval_s
@@ -157,6 +157,7 @@ class RoundMachine:
         self._models = models
         self._planner = UploadPlanner(round_period_s)
         self.invitation = Invitation(round_period_s, draw_fraction)
+        self._turns = TurnSchedule(draw_fraction)
         self._log_end_position = 0
         self.idle_position = 0  # as in `find_waiting_labels`
         self._turn_key: RoundKey | None = None  # whose turn has been reviewed
@@ -349,7 +350,8 @@ class RoundMachine:
     def begin_turn_review(self, job: TrainingJob, now_s: float) -> bool:
         """Return whether to pass the result of `find_waiting_labels` to `finish_turn_review`."""
         focus, onset_max_s = job.focus, get_onset_max_s(now_s, self._round_period_s)
-        if self._turn_key == job.key or not is_turn_round(job.key.round):
+        is_turn_round = self._turns.is_turn_round(self._models.selector, job.key.round)
+        if self._turn_key == job.key or not is_turn_round:
             return False
         self._turn_key = job.key
         may_wait = job.used_labels.has_waiting_labels or focus.label_filter.functions
@@ -361,7 +363,7 @@ class RoundMachine:
     def finish_turn_review(self, key: RoundKey, labels: WaitingLabels | None, now_s: float) -> None:
         if key == self.key and labels is not None:
             onset_max_s = get_onset_max_s(now_s, self._round_period_s)
-            self._models.start_turn(labels, key.round, onset_max_s)
+            self._models.start_turn(labels, key.round, onset_max_s, self._turns)
 
     def _get_turn(self) -> tuple[LabelTurn, ModelFile] | None:
         return None if self.is_early() else self._models.get_turn()

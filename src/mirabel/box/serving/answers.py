@@ -69,6 +69,7 @@ class AnswerSender:
         first_pair, answered, pipelines = 0, [], []
         for exchange in exchanges:
             request_id, layout, token = exchange.id, exchange.kind.layout, next(self._tokens)
+            camera = exchange.kind.source_camera
             fields = token_fields % token if request_id else plain_fields
             content = layout.encode_reply(request_id, fields, result, first_pair)
             labels = result.labels[first_pair : (first_pair := first_pair + layout.pair_count)]
@@ -92,16 +93,16 @@ class AnswerSender:
                             labels,
                             version,
                             variant,
-                            exchange.camera,
+                            camera,
                         )
                     )
             if not exchange.connection.send_reply(exchange, content):
                 self._watch_pipeline(exchange, now_s)
                 pipelines.append(exchange.connection)
             if exchange.error is None:
-                cameras.add_frame(exchange.camera, exchange.inputs, exchange.arrival_s)
+                cameras.add_frame(camera, exchange.inputs, exchange.arrival_s)
             else:
-                cameras.record_failure(exchange.camera, exchange.arrival_s)
+                cameras.record_failure(camera, exchange.arrival_s)
         if pipelines:
             for connection in set(pipelines):
                 connection.flush()

@@ -149,7 +149,8 @@ class RequestKind(msgspec.Struct, gc=False):
     camera_name: str
     priority: int = DEFAULT_PRIORITY
     route: int | None = None  # as in `ReplayCore.submit_requests`
-    camera: int = 0  # its index, once `record_camera` has succeeded
+    source_camera: int = 0  # its index, once `record_camera` has succeeded
+    camera: int = 0  # whose model answers it
     recorded_until_s: float = -math.inf  # a later request must call that
     image_sizes: tuple[tuple[int, int], ...] = ()  # by row; only for a detection task
     is_for_all_tasks: bool = False
@@ -160,7 +161,9 @@ class RequestKind(msgspec.Struct, gc=False):
             self.camera_name, self.layout.task_indices, arrival_s, self.is_for_all_tasks
         )
         if camera is not None:
-            self.camera, self.recorded_until_s = camera, arrival_s + _CAMERA_RECORD_INTERVAL_S
+            self.source_camera = camera
+            self.camera = cameras.select_answering_camera(camera, self.layout.task_indices)
+            self.recorded_until_s = arrival_s + _CAMERA_RECORD_INTERVAL_S
         return camera is not None
 
 

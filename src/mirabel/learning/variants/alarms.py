@@ -74,14 +74,23 @@ class TaskAlarms:
             self._rated_version, self._trains_scales = pointer.version, pointer.trains_scales
 
     def observe_labels(
-        self, examples: Examples, drifted: Collection[int], stable: Collection[int], now_s: float
+        self,
+        examples: Examples,
+        drifted: Collection[int],
+        stable: Collection[int],
+        now_s: float,
+        divided: Collection[int] = (),
     ) -> None:
-        """The tasks in `drifted` need the served variant, and the stable model answers `stable`."""
+        """The tasks in `drifted` need the served variant, and the stable model answers `stable`.
+
+        It answers `divided` too, except in a request for several tasks.
+        """
         detectors, examples = self.detectors, examples.select_rows(~_find_repeats(examples))
         columns = (examples.task_indices, examples.is_wrong, examples.versions, examples.variants)
         for task, is_wrong, version, variant in np.column_stack(columns).tolist():
             # A label may arrive long after its answer, which another model may have given.
-            expected = STABLE if task in stable else self._served.variant
+            is_stable = task in stable or (task in divided and variant == STABLE)
+            expected = STABLE if is_stable else self._served.variant
             newest = self._labelled_versions.get(task, 0)
             # Unlike a variant, the stable model changes little from round to round.
             version_min = min(newest, self._switch_version) if variant == STABLE else newest

@@ -64,6 +64,11 @@ class Camera:
     label_evidence: dict[int, Condition | None] = field(default_factory=dict)
     alarm_condition: Condition | None = None  # in which its labels raised their present alarm
 
+    @property
+    def has_changed_frames(self) -> bool:
+        """If not, a variant rests on labels alone, which say nothing about other tasks."""
+        return self.is_confirmed or self.is_drifted or self.was_mixed
+
 
 def describe_condition(camera: Camera, space: SignatureSpace | None) -> Condition | None:
     """Return its view, or the drifted part of a mix, or `None` if it has too few scenes."""

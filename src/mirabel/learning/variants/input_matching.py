@@ -126,13 +126,14 @@ class InputMatcher:
             return next(reversed(camera.label_evidence), STABLE)
         change = 0.0 if view is None else _measure_baseline_change(camera, view)
         drift = math.inf if view is None else self._measure_camera(camera, view, space, change)
+        may_join = camera.was_mixed if view is None else drift > _HOLDING_FRACTION
         labelled = self._review_label_evidence(camera, space, current)
         # Each variant that evidence favours, with the position of that evidence.
         favoured = {
             key: position
             for key, position in self.positions.items()
             if camera.monitor.recent_scenes
-            and (key == current or drift > _HOLDING_FRACTION)
+            and (key == current or may_join)
             and is_distinct(camera, space, position)
             and is_condition_present(camera, space, self._signatures[key], key != current)
         } | labelled
@@ -224,7 +225,12 @@ class InputMatcher:
         condition = describe_condition(camera, self.space)
         if self.space is None or condition is None:
             return np.ones(len(frames), np.bool)
-        positions = np.nan_to_num(self.space.locate_statistics(describe_frames(frames).statistics))
+        statistics = describe_frames(frames).statistics
+        # Gate data of several conditions hides their distance. Single frames vary more than a view.
+        change = measure_energy_change(statistics.mean(axis=0), condition.statistics)
+        if condition.share == 1 and change > ENERGY_CHANGE_MIN * (1 + 1 / len(frames)):
+            return np.zeros(len(frames), np.bool)
+        positions = np.nan_to_num(self.space.locate_statistics(statistics))
         present = [self.space.locate_statistics(condition.statistics)]
         return ~find_late_rows(positions, present, list(self.positions.values()))
 

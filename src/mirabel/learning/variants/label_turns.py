@@ -5,7 +5,7 @@ among several models, so that boxes with labels for one of them train it togethe
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -37,6 +37,8 @@ _DRIFT_PERIOD_COUNT = 2
 _LABEL_COUNT_MAX = 1024  # of one turn, oldest first; it bounds the size of a job
 # This many labels are of a drift if the stable model's error on them has this excess.
 _DRIFT_LABEL_COUNT_MIN, _DRIFT_EXCESS_MIN = 16, 0.3
+# From this many contributors on, half of a variant's boxes take their turns two rounds later.
+_STAGGERED_BOX_COUNT_MIN = 8
 _FOUNDING = VARIANT_COUNT_MAX + 1  # in place of a variant's number
 
 
@@ -59,16 +61,48 @@ class WaitingLabels(NamedTuple):
 
 def has_recent_drift(selector: VariantSelector, onset_max_s: float) -> bool:
     onset_s = max(selector.get_focus().onsets_s, default=-math.inf)
-    return selector.has_drift and onset_s > onset_max_s
+    return selector.has_drift and selector.has_own_drift and onset_s > onset_max_s
 
 
 def get_onset_max_s(now_s: float, round_period_s: float) -> float:
     return now_s - _DRIFT_PERIOD_COUNT * round_period_s
 
 
-def is_turn_round(round_number: int) -> bool:
-    """It is odd, since a box with no drift gives the even rounds to late labels already."""
-    return round_number % ROUND_INTERVAL == 1
+class TurnSchedule:
+    """The boxes of one drift all have waiting labels, and must not all leave their variant."""
+
+    def __init__(self, draw_fraction: Callable[[], float]) -> None:
+        self._draw_fraction = draw_fraction
+        self._round_number, self._offset = -ROUND_INTERVAL, 1
+        self._label_count = 0  # `drift_label_count` at the round's start
+        self._round_label_count = 0  # of the box's drift, in the previous round
+        self._postponed_position, self._postponement_count = -1, 0
+
+    def is_turn_round(self, selector: VariantSelector, round_number: int) -> bool:
+        """It is odd, since a box with no drift gives the even rounds to late labels already."""
+        if round_number // ROUND_INTERVAL != self._round_number // ROUND_INTERVAL:
+            # A new draw for each interval lets any three boxes meet.
+            is_staggered = selector.count_variant_peers() >= _STAGGERED_BOX_COUNT_MIN
+            self._offset = 3 if is_staggered and self._draw_fraction() < 0.5 else 1
+        if round_number != self._round_number:
+            count = selector.drift_label_count
+            self._round_label_count, self._label_count = count - self._label_count, count
+            self._round_number = round_number
+        return round_number % ROUND_INTERVAL == self._offset
+
+    def admit_turn(self, selector: VariantSelector, turn: LabelTurn) -> bool:
+        """Postpone a turn of the stable model that has fewer labels than a round of the drift.
+
+        Each postponement doubles the weight of its labels, which bounds their wait.
+        """
+        if turn.focus.variant_task_indices or not selector.task_indices:
+            return True
+        positions = turn.list_positions()
+        if positions[0] != self._postponed_position:
+            self._postponed_position, self._postponement_count = int(positions[0]), 0
+        is_admitted = len(positions) << self._postponement_count >= self._round_label_count
+        self._postponement_count += not is_admitted
+        return is_admitted
 
 
 def find_waiting_labels(

@@ -17,6 +17,7 @@ from mirabel.learning.model.examples import CameraExamples, Examples
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS, UNKNOWN_CAMERA
+from mirabel.learning.variants.corrections import CorrectionDetector
 from mirabel.learning.variants.evidence import Camera, describe_condition
 from mirabel.learning.variants.input_matching import InputMatcher, select_one_drift
 from mirabel.learning.variants.late_labels import (
@@ -105,6 +106,7 @@ class VariantSelector:
         self._alarmed_cameras: list[int] = []  # of the one drift that the box is to learn
         self._has_new_input_alarm = False
         self._late = LateLabels()
+        self._corrections, self._is_untested = CorrectionDetector(), False
         self._revoked_variant, self._revoked_at_s = STABLE, -math.inf
         self._late_switch_count = 0
         self._late_variant: int | None = None  # set while the box trains on late labels
@@ -155,6 +157,8 @@ class VariantSelector:
         others = {key for key in self._cameras if self.get_camera_model(key) == STABLE}
         others |= self._clean_cameras  # after a boot, some have sent no frame yet
         others = {key for key in others if key >= ALL_TASKS_CAMERA or key in self.task_indices}
+        if not self.inputs.follows_drifts:  # a new camera has no evidence yet
+            others |= {*NAMED_CAMERAS} - self._cameras.keys() - self._restored_cameras
         if not self.task_indices:
             others.update((ALL_TASKS_CAMERA, *NAMED_CAMERAS))
         return () if self.variant == STABLE else tuple(sorted(others.union(self.stable_routes)))
@@ -177,6 +181,14 @@ class VariantSelector:
     def get_camera_model(self, camera: int) -> int:
         is_clean = self.task_indices.isdisjoint(self._list_camera_tasks(camera))
         return STABLE if is_clean or camera in self._clean_cameras else self.variant
+
+    def list_divided_tasks(self) -> frozenset[int]:
+        """Return the tasks that the stable model answers on named cameras that have the variant."""
+        named = [x for x in self._cameras if x in NAMED_CAMERAS] if self.task_indices else []
+        if not (users := [key for key in named if self.get_camera_model(key) != STABLE]):
+            return frozenset()
+        changed = self._collect_tasks(x for x in users if self._cameras[x].has_changed_frames)
+        return self._collect_tasks(users).intersection(self.stable_routes) - changed
 
     def take_switches(self) -> list[Switch]:
         """Return the switches since the last call."""
@@ -274,8 +286,11 @@ class VariantSelector:
                     outcomes = (statistics[rows], examples.is_wrong[rows])
                     self.inputs.judge_first_view(self._cameras[key], *outcomes, rate)
             examples = examples.select_rows(~is_late)
-        attributed = self._attribute_labels(examples, now_s)
-        self.alarms.observe_labels(attributed, self.task_indices, self.stable_task_indices, now_s)
+        examples = self._remove_corrections(examples)
+        attributed, stable = self._attribute_labels(examples, now_s), self.stable_task_indices
+        self.alarms.observe_labels(
+            attributed, self.task_indices, stable, now_s, self.list_divided_tasks()
+        )
         drifted = self.task_indices.union(self._list_alarmed_tasks())
         count = sum(task in drifted for task in examples.task_indices.tolist())
         self._untried_label_count += count
@@ -284,15 +299,33 @@ class VariantSelector:
             is_counted = (examples.task_indices == task) & (examples.variants == self.variant)
             self._assumed_label_counts[task] += int(is_counted.sum())
 
+    def _remove_corrections(self, examples: Examples) -> Examples:
+        """Labels of mistakes alone still train, but what they chose is void."""
+        for task in self._corrections.observe_labels(examples, self._is_untested):
+            for detector in self.alarms.detectors[task : task + 1]:
+                detector.reset_scores()
+            self.alarms.forget_cameras(cameras := self._select_cameras({task}))
+            for camera in cameras.values():
+                camera.label_evidence.clear()
+            self.trial, self._untried_label_count, self._revoked_variant = None, 0, STABLE
+        if tasks := self._corrections.task_indices:
+            return examples.select_rows(~np.isin(examples.task_indices, [*tasks]))
+        return examples
+
     def _attribute_labels(self, examples: Examples, now_s: float) -> Examples:
         """Score the cameras that share a task. Return the labels that may move a camera."""
         tasks = {key: self._list_camera_tasks(key) for key in self._cameras}
         is_shared = sum(map(len, tasks.values())) > len(frozenset[int]().union(*tasks.values()))
         # Scales fit one condition, so their variant cannot take a camera that sees another.
         is_exclusive = bool(self.task_indices) and not self.inputs.follows_drifts
+        wrong_count = int(examples.is_wrong.sum())
         # Frames may be present for the box, and yet late for the camera that sent them.
         has_drift = any(x.is_drifted or x.was_mixed for x in self._cameras.values())
         may_be_late = (has_drift and len(self._cameras) > 1) or self.inputs.label_space is None
+        # Otherwise that is worth the statistics only for labels that may lead to a move.
+        may_be_late |= not self.task_indices and any(
+            x.score + wrong_count >= ALARM_SCORE for x in self.alarms.detectors
+        )
         if not (is_shared or is_exclusive or may_be_late):
             return examples
         cameras = np.full(len(examples), UNKNOWN_CAMERA)
@@ -318,7 +351,7 @@ class VariantSelector:
     def needs_unused_labels(self, round_number: int, used: UsedLabels, now_s: float) -> bool:
         """Return whether to read the log, and pass the result to `observe_unused_labels`."""
         is_free = not self.has_own_drift and self.inputs.label_space is not None
-        return is_free and self._late.begin_review(round_number, bool(used.exceptions), now_s)
+        return is_free and self._late.begin_review(round_number, used.has_waiting_labels, now_s)
 
     def observe_unused_labels(self, rows: LabelRows, round_number: int, now_s: float) -> None:
         if space := self.inputs.label_space:
@@ -448,7 +481,13 @@ class VariantSelector:
         )
         others = [item for item in matches.values() if item not in (STABLE, self.variant)]
         variant = self.variant if is_needed else next(iter(others), STABLE)
-        tasks = self._collect_tasks(key for key, x in matches.items() if x == variant != STABLE)
+        users = [key for key, item in matches.items() if item == variant != STABLE]
+        tasks = self._collect_tasks(users)
+        needed = self._collect_tasks(key for key in users if self._cameras[key].has_changed_frames)
+        needed |= (
+            self.task_indices if variant == self.variant else self._list_variant_tasks(variant)
+        )
+        tasks = tasks & needed or tasks
         if variant == self.variant:
             tasks |= self.task_indices - self._collect_tasks(matches)
         if (variant, tasks) != (self.variant, self.task_indices):
@@ -665,6 +704,7 @@ class VariantSelector:
         moved = [x for x in models if is_other_model or models[x] != self.get_camera_model(x)]
         self.alarms.forget_cameras(moved)
         self._reset_trials(now_s)
+        self._is_untested = switch.reason == "untested"
         if switch.reason in ("inputs", "assigned"):  # no label has compared the two models yet
             self._stable_lost_at_s = -math.inf
         self._switches.append(switch._replace(task_indices=tasks))

@@ -1,0 +1,37 @@
+"""Finds the tasks whose labels only correct mistakes, and so are no sample of the answers.
+
+Every model errs on all such labels, and any other model wins a trial on them. On the stable model
+alone, that cannot be told from a severe drift.
+"""
+
+from collections import Counter
+
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.model.examples import Examples
+
+# Of consecutive wrong answers, from the stable model and also from a variant.
+_WRONG_COUNT_MIN = 12
+
+
+class CorrectionDetector:
+    def __init__(self) -> None:
+        self.task_indices = set[int]()
+        # By task, and whether the stable model answered: the errors since its last right answer.
+        self._wrong_counts = Counter[tuple[int, bool]]()
+
+    def observe_labels(self, examples: Examples, has_untested_variant: bool) -> set[int]:
+        """Return the tasks that join `task_indices`. A label of a right answer removes its task.
+
+        A variant that nothing has shown to fit may really be wrong on every frame.
+        """
+        counts, previous = self._wrong_counts, self.task_indices.copy()
+        columns = (examples.task_indices, examples.is_wrong, examples.variants)
+        for task, is_wrong, variant in zip(*(column.tolist() for column in columns), strict=True):
+            if not is_wrong:
+                counts[task, False] = counts[task, True] = 0
+                self.task_indices.discard(task)
+            elif variant == STABLE or not has_untested_variant:
+                counts[task, variant == STABLE] += 1
+                if min(counts[task, False], counts[task, True]) >= _WRONG_COUNT_MIN:
+                    self.task_indices.add(task)
+        return self.task_indices - previous
