@@ -125,6 +125,25 @@ def test_labels_of_mistakes_alone_leave_the_choice_to_the_frames(condition, expe
     assert bus.get_models() == (TILT_VARIANT,) * 2
 
 
+def test_trial_of_one_camera_does_not_keep_another_from_its_variant():
+    bus = create_tilted_bus()
+    bus.run(10, "tilt", "night", (FRONT,))
+    assert bus.get_models() == (TILT_VARIANT, 0)
+    bus.run(120, "day", "night", (FRONT,))
+    assert bus.get_models() == (0, NIGHT_VARIANT)
+
+
+def test_variant_that_lost_a_trial_does_not_hide_another_for_the_same_frames():
+    harmful = replace(create_offer(GLARE_VARIANT, "night"), error_rates=(0.3,))
+    bus = Bus(offers=(harmful,))
+    bus.run(200, "night", labelled=(FRONT,))
+    assert (bus.get_models(), bus.selector.get_focus().revoked_variant) == ((0, 0), GLARE_VARIANT)
+    bus.run(10, "day")
+    bus.start_version(variants=(OFFERS[0], harmful))
+    bus.run(10, "night")
+    assert bus.get_models() == (NIGHT_VARIANT,) * 2
+
+
 def test_labels_with_no_camera_move_none_of_two():
     bus = Bus()
     for _ in range(8):

@@ -62,6 +62,8 @@ class Camera:
     wrong_count: int = 0
     # By model: the condition in which its labels chose that model, or `None` until it has a view.
     label_evidence: dict[int, Condition | None] = field(default_factory=dict)
+    # Those that lost to the stable model in the condition that `label_evidence` has for it.
+    rejected_variants: frozenset[int] = frozenset()
     alarm_condition: Condition | None = None  # in which its labels raised their present alarm
 
     @property

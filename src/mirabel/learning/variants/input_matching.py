@@ -76,6 +76,10 @@ class InputMatcher:
         for camera in self.cameras.values():
             for key in camera.label_evidence.keys() - kept:
                 del camera.label_evidence[key]
+            if camera.rejected_variants:
+                camera.rejected_variants = camera.rejected_variants.intersection(kept)
+            if not camera.rejected_variants:
+                camera.label_evidence.pop(STABLE, None)
         if offers != self._offers:
             known_signatures = {item.signature for item in self._offers} | {b""}
             known_positions, self._offers = self.positions, offers
@@ -128,18 +132,18 @@ class InputMatcher:
         drift = math.inf if view is None else self._measure_camera(camera, view, space, change)
         may_join = camera.was_mixed if view is None else drift > _HOLDING_FRACTION
         labelled = self._review_label_evidence(camera, space, current)
+        is_overruled = labelled.pop(STABLE, None) is not None
         # Each variant that evidence favours, with the position of that evidence.
         favoured = {
             key: position
             for key, position in self.positions.items()
             if camera.monitor.recent_scenes
+            and not (is_overruled and key in camera.rejected_variants)
             and (key == current or may_join)
             and is_distinct(camera, space, position)
             and is_condition_present(camera, space, self._signatures[key], key != current)
         } | labelled
-        if STABLE in labelled:
-            match = STABLE
-        elif labelled:
+        if labelled:
             match = current if current in labelled else next(reversed(labelled))
         else:
             match = self._choose_signature(view, favoured, current)
@@ -161,7 +165,7 @@ class InputMatcher:
         is_comparable = not view.is_fixed or camera.fixed_share > 0.5 or change > 1
         is_alarming = self.has_gate_reference and view.has_motion
         is_alarming &= is_comparable or (camera.is_unmatched and camera.history is not None)
-        camera.is_unmatched = camera.is_drifted and not is_matched and is_alarming
+        camera.is_unmatched = camera.is_drifted and is_alarming and not (is_matched or is_overruled)
         camera.is_parked = view.is_fixed and not camera.is_unmatched and match == STABLE
         return match
 
@@ -187,17 +191,22 @@ class InputMatcher:
         if is_correct and camera.label_count >= _NORMAL_LABEL_COUNT_MIN:
             camera.history, camera.history_count = view.statistics, 1
 
-    def overrule_camera(self, camera: Camera, model: int) -> None:
-        """Record that labels chose `model` for the camera's present inputs, and no other model."""
-        condition = describe_condition(camera, self.space)
+    def overrule_camera(self, camera: Camera, variant: int) -> None:
+        """Record that labels chose `variant` for the camera's present inputs, and no other."""
         camera.label_evidence = {
             key: item
             for key, item in camera.label_evidence.items()
-            if key != model and item and not self.is_present(camera, item)
+            if key != variant and item and not self.is_present(camera, item)
         }
-        # The stable model is the default, so it needs a record only against a signature or alarm.
-        if model != STABLE or self.match_camera(camera, STABLE) != STABLE or camera.is_unmatched:
-            camera.label_evidence[model] = condition
+        camera.label_evidence[variant] = describe_condition(camera, self.space)
+
+    def reject_variant(self, camera: Camera, variant: int) -> None:
+        """Record that the stable model has beaten `variant`, which says nothing about others."""
+        camera.label_evidence.pop(variant, None)
+        if self.match_camera(camera, variant) == variant:  # its signature would keep the camera
+            earlier = camera.rejected_variants if self.has_label_evidence(camera, STABLE) else ()
+            camera.rejected_variants = frozenset((variant, *earlier))
+            camera.label_evidence[STABLE] = describe_condition(camera, self.space)
 
     def restore_camera(self, camera: Camera, variant: int, has_labels: bool) -> None:
         """`variant` answered it before a boot. That choice stands where the signature fits.
@@ -256,9 +265,6 @@ class InputMatcher:
         history = 0.0 if camera.history is None else space.locate_statistics(camera.history)
         drift = min(_measure_drift(view, view.position - normal) for normal in (0.0, history))
         drift = max(drift, change)
-        harmless = camera.label_evidence.get(STABLE)
-        if harmless and _is_in_range(view, space.locate_statistics(harmless.statistics)):
-            drift = 0.0
         if camera.is_parked and not view.is_fixed:  # its scene's distance was no evidence
             camera.is_drifted, camera.first_far_view = False, None
         camera.first_far_view = (camera.first_far_view or view) if drift > 1 else None

@@ -403,8 +403,7 @@ class VariantSelector:
         if trial == self._task_trial:
             (task,) = trial.task_indices
             if any(score.z_score >= 0 for score in scores):
-                for camera in self._select_cameras({task}).values():
-                    self.inputs.overrule_camera(camera, STABLE)
+                self._reject_variant({task})
                 switch = Switch(self.variant, self.task_indices - {task}, "labels")
                 self._request_switch(switch, now_s)
             elif any(score.z_score <= -_Z_SCORE_MIN for score in result.scores):
@@ -513,7 +512,7 @@ class VariantSelector:
             if key not in users and self.inputs.is_plausible(camera, self.variant):
                 self.inputs.overrule_camera(camera, self.variant)
             elif key in users and len(users) > 1 and not camera.is_confirmed:
-                self.inputs.overrule_camera(camera, STABLE)
+                self.inputs.reject_variant(camera, self.variant)
 
     def _end_outdated_alarms(self, now_s: float) -> None:
         """An alarm by labels is evidence only about frames like those that raised it."""
@@ -624,7 +623,7 @@ class VariantSelector:
     def _request_variant(self, variant: int, trial: Trial, now_s: float) -> None:
         """`variant` has won `trial`."""
         if variant == STABLE:
-            cameras = list(self._select_cameras(self.task_indices).values())
+            self._reject_variant(self.task_indices)
         else:
             detectors = self.alarms.detectors
             tasks = [x for x in trial.task_indices if detectors[x].labelled_at_s >= trial.since_s]
@@ -632,9 +631,15 @@ class VariantSelector:
             # A trial does not tell apart the cameras of its rows, but a signature may.
             cameras = [x for x in cameras if self.inputs.is_plausible(x, variant)] or cameras
             self._accept_untested_variant(variant)
-        for camera in cameras:
-            self.inputs.overrule_camera(camera, variant)
+            for camera in cameras:
+                self.inputs.overrule_camera(camera, variant)
         self._request_switch(Switch(variant, self._list_variant_tasks(variant), "labels"), now_s)
+
+    def _reject_variant(self, tasks: Collection[int]) -> None:
+        """A trial's rows are only of the cameras that the variant answered."""
+        for key, camera in self._select_cameras(tasks).items():
+            if self.get_camera_model(key) != STABLE:
+                self.inputs.reject_variant(camera, self.variant)
 
     def _request_untested_variant(self, trial: Trial, now_s: float) -> None:
         if variant := next((x for x in trial.variants if self._is_plausible(x, trial)), None):
