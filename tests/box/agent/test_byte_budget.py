@@ -1,4 +1,5 @@
 import asyncio
+import calendar
 import socket
 from datetime import UTC, datetime
 
@@ -115,3 +116,19 @@ async def test_meter_counts_payload_and_headers_of_a_closed_connection():
     assert 5000 + 4 * 52 <= sent_bytes < 6000
     assert 20_000 + 4 * 52 <= received_bytes < 21_000
     assert meter.collect_bytes() == (0, 0)
+
+
+def test_reports_leave_most_of_what_accrues_to_a_waiting_download(tmp_path):
+    now_s, report_counts = calendar.timegm((2026, 1, 2, 0, 0, 0)), [0] * 4
+    budget = ByteBudget(tmp_path, 31_000_000, lambda: now_s, lambda: 0.0)
+    budget.add_bytes(2_000_000)
+    budget.save_for_download(3_000_000)
+    for hour in range(96):
+        now_s += 3600
+        while budget.allows_transfer(Priority.REPORT, 10_000):
+            budget.add_bytes(10_000)
+            report_counts[hour // 24] += 1
+    assert budget.allows_transfer(Priority.DOWNLOAD, 3_000_000)
+    assert min(report_counts) >= 9
+    budget.save_for_download(0)
+    assert budget.allows_transfer(Priority.UPLOAD, 2_000_000)

@@ -21,6 +21,8 @@ DAY_S = 86_400
 WRITE_AHEAD_BYTES = 1 << 16
 # While the wall clock is behind, a crash forgets at most this much of the budget's clock.
 CLOCK_SAVE_INTERVAL_S = 600.0
+# Of what accrues while a download waits. The rest pays for reports, which may name a rollback.
+_SAVED_FRACTION = 0.9
 
 
 class Priority(IntEnum):
@@ -64,6 +66,8 @@ class ByteBudget:
         self._clock_offset_s = -get_uptime_s()  # the budget's clock minus the uptime
         self._month = self._used_bytes = 0
         self._stored = Usage(1, 0, 0)
+        self._awaited_bytes = 0
+        self._saving_start: tuple[int, float, int] | None = None  # month, allowed and used bytes
         if bytes_max is not None:
             self._read_usage(bytes_max)
 
@@ -75,7 +79,24 @@ class ByteBudget:
         if self._bytes_max is None:
             return True
         allowed_bytes = self._bytes_max * self._advance_month()
+        if priority > Priority.DOWNLOAD and self._awaited_bytes:
+            byte_count += self._compute_saved_bytes(allowed_bytes)
         return self._used_bytes + byte_count + priority * self.model_bytes <= allowed_bytes
+
+    def save_for_download(self, byte_count: int) -> None:
+        """Keep reports and uploads from spending what a download waits for. Zero ends that."""
+        is_possible = self._bytes_max is not None and byte_count < self._bytes_max
+        self._awaited_bytes = byte_count if is_possible else 0
+        if not self._awaited_bytes:
+            self._saving_start = None
+
+    def _compute_saved_bytes(self, allowed_bytes: float) -> int:
+        if self._saving_start is None or self._saving_start[0] != self._month:
+            self._saving_start = (self._month, allowed_bytes, self._used_bytes)
+        _, start_bytes, used_bytes = self._saving_start
+        balance_bytes = max(start_bytes - used_bytes - self.model_bytes, 0)
+        saved_bytes = balance_bytes + _SAVED_FRACTION * (allowed_bytes - start_bytes)
+        return min(int(saved_bytes), self._awaited_bytes)
 
     def get_unsaved_usage(self) -> Usage | None:
         """Return what to pass to `write_usage`, or `None` if the file covers the traffic so far."""

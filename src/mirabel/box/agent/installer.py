@@ -165,6 +165,7 @@ class ModelInstaller:
                     await self._signal.wait(backoff_s)
                     await self._wait_for_budget(retry_max_s)
             failures.record_success()
+            self._context.budget.save_for_download(0)
             await self._signal.wait(round_period_s)  # the timeout is for `_repair_files`
 
     def _find_intact_file(self, files: list[ModelFile], version: int | None) -> ModelFile | None:
@@ -292,7 +293,9 @@ class ModelInstaller:
         # As in `_wait_for_budget`, a box with no model is exempt.
         if context.shared_state.get_serving_version():
             remaining_bytes = base_bytes - self._downloader.count_received_bytes(digest)
-            if not context.budget.allows_transfer(Priority.REPORT, remaining_bytes):
+            needed_bytes = remaining_bytes + context.budget.model_bytes
+            if not context.budget.allows_transfer(Priority.DOWNLOAD, needed_bytes):
+                context.budget.save_for_download(remaining_bytes)
                 raise _BudgetError(
                     f"monthly_bytes_max does not allow {remaining_bytes} more bytes yet, "
                     f"for base file {digest}"
