@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from mirabel.common.background_output import unblock_standard_error
 from mirabel.common.text import escape_control_characters
 
 _STANDARD_ATTRIBUTES = frozenset(logging.makeLogRecord({}).__dict__) | {"message", "asctime"}
@@ -46,6 +47,8 @@ def configure_command_logging() -> None:
 
 
 def configure_logging(node_id: str, level: str = "info") -> None:
+    """For a node, none of whose processes may then block on its log."""
+    unblock_standard_error()
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_id))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)

@@ -10,6 +10,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from mirabel.common.background_output import drain_standard_error
 from mirabel.common.errors import InputError, OperationError
 
 logger = logging.getLogger(__name__)
@@ -49,11 +50,12 @@ def exit_with_parent(parent_pid: int) -> None:
 def fork_process(target: Callable[[], object]) -> int:
     """Run `target` in a forked child that is killed when this thread exits, and return its pid.
 
-    Call it from a process with no other threads and no running event loop. The child inherits
+    Call it with no running event loop, and no other thread than the log's. The child inherits
     the signal mask, and has default handlers for SIGINT, SIGTERM and SIGCHLD.
     """
     parent_pid = os.getpid()
-    sys.stdout.flush()
+    if sys.stdout is not None:  # the process was started with descriptor 1 closed
+        sys.stdout.flush()
     if pid := os.fork():
         return pid
     exit_status = 1
@@ -69,7 +71,10 @@ def fork_process(target: Callable[[], object]) -> int:
     except BaseException:
         logger.exception("process_failed")
     finally:
-        os._exit(exit_status)
+        try:
+            drain_standard_error()
+        finally:
+            os._exit(exit_status)
 
 
 def raise_open_file_limit() -> None:

@@ -140,6 +140,7 @@ def test_incomplete_handshake_counts_as_buffered_and_times_out(tmp_path, create_
     settings, _ = create_tls_settings(tmp_path)
     local = create_pool(Mock(), create_server_context(*settings.values()))
     local.connect(b"\x16\3\1\x20\0" + bytes(995))
+    local.pool.handshakes.run_handshakes()
     assert local.pool.buffered_bytes == 1000
     local.pool.check_timeouts(time.monotonic() + 11)
     assert (local.pool.buffered_bytes, local.pool.connections) == (0, set())

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from mirabel.box.serving.acceptor import Acceptor
+from mirabel.box.serving.handshakes import HandshakeQueue
 from mirabel.box.serving.server import create_listener
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.common.errors import InputError
@@ -249,7 +250,7 @@ def test_connection_limit_evicts_idle_connections_and_never_busy_ones(tmp_path):
 
 
 def test_listen_queue_is_read_without_a_pause_while_its_requests_can_be_answered():
-    pool = Mock(connections=(), settings=ServerSettings())
+    pool = Mock(connections=(), settings=ServerSettings(), handshakes=HandshakeQueue(Mock()))
     with socket.create_server(("127.0.0.1", 0), backlog=600) as listener, ExitStack() as stack:
         for _ in range(400):
             stack.enter_context(socket.create_connection(listener.getsockname()))

@@ -44,9 +44,9 @@ def test_padding_priority_continuation_and_ping(chunk_bytes):
     (event,) = link.exchange_frames(chunk_bytes)
     assert isinstance(event, events.PingAckReceived) and event.ping_data == b"12345678"
     assert [call.args for call in link.listener.mock_calls] == [
-        (1, b"/a"),
+        (1, (b"/a", b"POST", b"", b"")),
         (1, b"body", True),
-        (3, b"/b"),
+        (3, (b"/b", b"POST", b"", b"")),
     ]
 
 
@@ -55,7 +55,7 @@ def test_equal_header_blocks_follow_the_dynamic_table():
     for path in paths:
         link.send_headers(path)
     link.exchange_frames()
-    assert [call.args[1].decode() for call in link.listener.open_stream.mock_calls] == paths
+    assert [call.args[1].path.decode() for call in link.listener.open_stream.mock_calls] == paths
 
 
 def test_output_keeps_within_both_windows():

@@ -11,6 +11,7 @@ import pytest
 from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
+from mirabel.box.serving.handshakes import HandshakeQueue
 from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.serving.jobs import Job, JobRunner
 from mirabel.box.serving.settings import ServerSettings
@@ -62,7 +63,7 @@ def queue_connections(connection_count, deadline_s):
             for _ in range(connection_count)
         ]
         pool = Mock(connections=(), settings=ServerSettings(), loop=loop)
-        pool.add_connection = add_connection
+        pool.add_connection, pool.handshakes = add_connection, HandshakeQueue(loop)
         yield Acceptor(listener, pool, deadline_s), loop, clients, addresses
 
 

@@ -1,4 +1,4 @@
-"""Accept connections, within the limit and newest first."""
+"""Accept connections, within the limit and newest first, and run their TLS handshakes."""
 
 import contextlib
 import ctypes
@@ -16,7 +16,7 @@ import time
 from mirabel.box.serving.arrival import measure_ages
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.http import HttpError
-from mirabel.common.errors import OperationError
+from mirabel.common.errors import InputError, OperationError
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +32,17 @@ _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
 _REQUEST_LINE_BYTES_MAX = 512
 _libc = ctypes.CDLL(None, use_errno=True)
+
+
+def count_connection_descriptors() -> int:
+    """Return how many connections the hard limit on open files allows. The server raises to it."""
+    _, descriptor_count_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if descriptor_count_max <= _RESERVED_DESCRIPTOR_COUNT:
+        raise InputError(
+            f"the limit on open files (ulimit -n) is {descriptor_count_max}; a box needs "
+            f"{_RESERVED_DESCRIPTOR_COUNT}, and one more for each connection"
+        )
+    return descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
 
 
 class Acceptor:
@@ -53,10 +64,8 @@ class Acceptor:
         self._expired: dict[socket.socket, HttpError | None] = {}
         self._expired_read_at_s = -math.inf
         self._backlog_since_s = math.inf  # when work on the present listen queue began
-        descriptor_count_max, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._count_max = min(
-            pool.settings.connection_count_max, descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
-        )
+        pool.handshakes.on_added = self._schedule_turn
+        self._count_max = min(pool.settings.connection_count_max, count_connection_descriptors())
         self._refusal = HttpError(503, f"refused: connections (the limit is {self._count_max})")
         # Grow the descriptor table now. In a process with threads, growing it waits for an RCU
         # grace period, which takes tens of milliseconds.
@@ -106,6 +115,8 @@ class Acceptor:
         else:
             self._backlog_since_s = math.inf
             self.resume_at_s = self._expired_read_at_s if self._expired else math.inf
+        if self._pool.handshakes.run_handshakes():
+            self._schedule_turn()
 
     def has_backlog(self) -> bool:
         return len(self._waiting) > _BACKLOG_CONNECTION_COUNT
@@ -125,6 +136,9 @@ class Acceptor:
         """Call this after `stop_listening`, which also ends the pacing of expired connections."""
         while self._waiting or self._expired:
             self.accept_connections()
+
+    def _schedule_turn(self) -> None:
+        self.resume_at_s = -math.inf
 
     def _read_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
         now_s, (connection_age_s, input_age_s) = time.monotonic(), measure_ages(client)

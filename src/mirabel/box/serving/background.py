@@ -1,9 +1,6 @@
 """Threads for the work that may block, so that the event loop never does."""
 
-import logging
-import logging.handlers
 import os
-import queue
 import threading
 import time
 from collections.abc import Callable
@@ -62,26 +59,3 @@ class BackgroundWorker:
         self._cpu_clock_id = time.pthread_getcpuclockid(threading.get_ident())
         self._thread_id = threading.get_native_id()
         lower_priority(niceness)
-
-
-class BackgroundLogging(logging.handlers.QueueHandler):
-    """While active, a thread writes the log. A write blocks if the disk or the reader is busy."""
-
-    def __init__(self) -> None:
-        super().__init__(queue.Queue(maxsize=1000))
-        self._handlers = logging.root.handlers
-        self._listener = logging.handlers.QueueListener(self.queue, *self._handlers)
-
-    def prepare(self, record: logging.LogRecord) -> logging.LogRecord:
-        return record  # the original handlers format it
-
-    def handleError(self, record: logging.LogRecord) -> None:  # noqa: N802
-        """Drop a record that does not fit in the queue."""
-
-    def __enter__(self) -> None:
-        self._listener.start()
-        logging.root.handlers = [self]
-
-    def __exit__(self, *_: object) -> None:
-        logging.root.handlers = self._handlers
-        self._listener.stop()

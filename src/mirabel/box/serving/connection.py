@@ -17,6 +17,7 @@ from typing import Concatenate, ParamSpec
 
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock, exclude_fin
 from mirabel.box.serving.event_loop import EventLoop
+from mirabel.box.serving.handshakes import HandshakeQueue
 from mirabel.box.serving.http import (
     CONTINUE_REPLY,
     Body,
@@ -103,16 +104,27 @@ class Connection:
         self._unread_since_s = connected_at_s
         self.handle_events(select.EPOLLIN)
 
+    def read_client_hello(self) -> None:
+        self.handle_events(select.EPOLLIN, has_handshake_turn=True)
+
     @_close_on_exception
-    def handle_events(self, mask: int) -> None:
+    def handle_events(self, mask: int, has_handshake_turn: bool = False) -> None:
         """Read once, unless the connection is blocked or paused."""
         if (self._output and not self._send_queued_output()) or self._is_paused:
             if mask & select.EPOLLIN and self._unread_since_s is None:
                 self._unread_since_s = max(self.read_at_s, self._pool.loop.unread_since_s)
             return
-        if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
-            self._is_closing = True
-            self.flush()
+        if self._tls is not None and not self._is_closing:
+            if self._tls.has_input_ended:
+                self._is_closing = True
+                self.flush()
+            elif self._tls.awaits_hello and not has_handshake_turn:
+                if mask > READY_MASK:  # the client has left, and needs no signature
+                    self.close()
+                elif mask & select.EPOLLIN:
+                    since_s = self._unread_since_s or self._pool.loop.unread_since_s
+                    self._pool.handshakes.add_connection(self, since_s)
+                return
         try:
             data, ancillary, _, _ = self.socket.recvmsg(READ_BYTES, ANCILLARY_BYTES)
         except BlockingIOError:
@@ -258,6 +270,10 @@ class Connection:
         self._discard_input()
         self.flush()
 
+    def release_input(self, error: HttpError) -> None:
+        """Free memory by refusing an incomplete request with `error`."""
+        self.refuse(error)
+
     def refuse_next_request(self, error: HttpError) -> None:
         """Call this before `close`. A request that is already on its way then has a reply."""
         if not self._is_closing:
@@ -293,8 +309,7 @@ class Connection:
             if self._is_closing or self._output:
                 self.close()
                 return
-            limit = f"transfer_timeout_s={settings.transfer_timeout_s:g}"
-            self.refuse(HttpError(408, f"the request was incomplete after {limit}"))
+            self.refuse(self._create_timeout_error())
         else:
             self.close_if_idle(now_s - settings.idle_timeout_s)
 
@@ -309,6 +324,10 @@ class Connection:
             self._discard_input()
             self._pool.remove_connection(self, self.socket.fileno())
             self.socket.close()
+
+    def _create_timeout_error(self) -> HttpError:
+        limit = f"transfer_timeout_s={self._pool.settings.transfer_timeout_s:g}"
+        return HttpError(408, f"the request was incomplete after {limit}")
 
     def _call_handler(self, handler: Handler, body: Body, arrival_s: float, now_s: float) -> Reply:
         """If the request becomes a job, pause the connection until its end."""
@@ -502,6 +521,7 @@ class ConnectionPool:
         self.settings = settings
         self.tls_context = tls_context
         self.create_connection: Callable[[ConnectionPool, socket.socket], Connection] = Connection
+        self.handshakes = HandshakeQueue(loop)
         self.connections: set[Connection] = set()
         self.connections_by_descriptor: dict[int, Connection] = {}
         # Those with output that the kernel has not taken, and since when, the oldest first.
@@ -522,13 +542,18 @@ class ConnectionPool:
         """Return whether a reply that names the served version waits for its client to read."""
         return any(connection.has_unsent_version for connection in self.blocked_connections)
 
+    def close_blocked_versions(self) -> None:
+        for connection in list(self.blocked_connections):
+            if connection.has_unsent_version:
+                connection.close()
+
     def limit_buffered_bytes(self) -> None:
         """Refuse the oldest incomplete requests, so that unfinished ones cannot keep others out."""
         while self.buffered_bytes > self.settings.buffered_bytes_max:
             limit = f"buffered_bytes_max={self.settings.buffered_bytes_max}"
             error = HttpError(503, f"refused: memory (incomplete requests exceed {limit})")
             self.refusal_counts["memory"] += 1
-            next(iter(self.receiving_connections)).refuse(error)
+            next(iter(self.receiving_connections)).release_input(error)
 
     def limit_unsent_bytes(self) -> None:
         """Close the connections that have been blocked for longest. One reply may be larger."""
@@ -548,12 +573,14 @@ class ConnectionPool:
         return False
 
     def check_timeouts(self, now_s: float) -> None:
+        self.handshakes.close_expired_connections(now_s - self.settings.transfer_timeout_s)
         for connection in list(self.connections):
             connection.check_timeouts(now_s)
 
     def remove_connection(self, connection: Connection, descriptor: int) -> None:
         self.loop.unregister(descriptor)
         self.connections.discard(connection)
+        self.handshakes.remove_connection(connection)
         del self.connections_by_descriptor[descriptor]
         self.blocked_connections.pop(connection, None)
         self.swap_delaying_connections.discard(connection)

@@ -64,6 +64,10 @@ class EventLoop:
         """Run `callback` after those that were deferred before it."""
         self._deferred.append(callback)
 
+    def has_events(self) -> bool:
+        """Return whether polled input still awaits its handler."""
+        return bool(self._events)
+
     def has_backlog(self) -> bool:
         return len(self._events) > _BACKLOG_EVENT_COUNT or bool(self._deferred)
 

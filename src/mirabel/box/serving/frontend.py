@@ -73,8 +73,9 @@ class HttpFrontend:
         self.pool.on_late_refusal = functools.partial(engine.record_late_request, cause="refusal")
         if settings.grpc:
             from mirabel.box.serving.grpc.connection import NewConnection
+            from mirabel.box.serving.grpc.streams import StreamTable
 
-            self.pool.create_connection = functools.partial(NewConnection, engine)
+            self.pool.create_connection = functools.partial(NewConnection, engine, StreamTable())
         loop.take_events = Intake(self.pool, engine, inference.templates).read_requests
         self.acceptor = Acceptor(listener, self.pool, deadline_s)
 

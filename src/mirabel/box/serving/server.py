@@ -17,8 +17,9 @@ from typing import Any
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
+from mirabel.box.serving.acceptor import count_connection_descriptors
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
-from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
+from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import Inference, LoadedModel, has_same_runtime
 from mirabel.box.serving.decoders import Decoders
 from mirabel.box.serving.device import Device
@@ -44,6 +45,7 @@ from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.box.serving.warm_up import warm_up
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory, release_free_memory
+from mirabel.common.background_output import start_output_thread
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.extras import require_extra
 from mirabel.common.processes import raise_open_file_limit
@@ -100,6 +102,7 @@ def create_listener(config: BoxConfig) -> socket.socket:
         )
     if config.server.label_credential_file and not is_loopback(str(address[0])):
         read_label_credential(config.server.label_credential_file)  # fails before the box starts
+    count_connection_descriptors()  # fails before the box starts
     if config.server.grpc:
         require_extra("grpc", "server.grpc")
     fleet = config.fleet
@@ -143,8 +146,8 @@ def run_server(
     gc.enable()
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     lock_mapped_memory()
-    with BackgroundLogging():
-        server.run()
+    start_output_thread()  # at a lower priority it could be preempted while it holds the GIL
+    server.run()
 
 
 def _create_tls_context(settings: ServerSettings) -> ssl.SSLContext | None:
@@ -367,6 +370,8 @@ class _Server:
         if (core := self._engine.core) is None:
             return
         # A slow reader has `transfer_timeout_s`. Meanwhile the old version serves other clients.
+        if now_s > self._swap_by_s + self._config.server.transfer_timeout_s:
+            self._pool.close_blocked_versions()  # clients that take turns get no more than one
         is_blocked = self._pool.has_blocked_version()
         self._engine.is_swap_blocked |= is_blocked and now_s > self._swap_by_s
         self._engine.next_loaded = None if is_blocked else self._next_loaded

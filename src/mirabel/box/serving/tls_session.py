@@ -1,9 +1,11 @@
 """TLS over memory buffers. `SSLSocket` has no `recvmsg`, and so no arrival timestamps."""
 
 import contextlib
+import hashlib
 import ssl
 
 _RECORD_BYTES_MAX = 16 << 10
+_RETRY_REQUEST_RANDOM = hashlib.sha256(b"HelloRetryRequest").digest()  # RFC 8446, 4.1.3
 
 
 class TlsSession:
@@ -14,6 +16,7 @@ class TlsSession:
         self.has_input_ended = False  # by close_notify, after which OpenSSL consumes nothing
         self.handshake_bytes = 0  # received so far, or 0 once the handshake is complete
         self._is_established = False
+        self.awaits_hello = True  # so the next input may cost a signature
 
     def decrypt(self, ciphertext: bytes) -> bytes:
         """Return the available plaintext or raise `ssl.SSLError`. Send `take_output()` next."""
@@ -43,7 +46,10 @@ class TlsSession:
 
     def take_output(self) -> bytes:
         """Return the handshake messages and alerts that are waiting to be sent."""
-        return self._outgoing.read()
+        output = self._outgoing.read()
+        if self.awaits_hello and output:
+            self.awaits_hello = _RETRY_REQUEST_RANDOM in output
+        return output
 
     def close(self) -> bytes:
         """Return the close_notify alert."""

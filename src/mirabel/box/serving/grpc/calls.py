@@ -2,21 +2,24 @@
 
 import dataclasses
 import time
+import zlib
 from collections.abc import Callable
 from typing import Protocol, cast
 
 from mirabel.box.serving.connection import Connection, ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.grpc import translation
-from mirabel.box.serving.http import Body, RequestHead, decompress_body
+from mirabel.box.serving.grpc.messages import NAME_PREFIX_BYTES, find_request_names
+from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
 from mirabel.box.serving.jobs import Job, PendingReply, Reply, Steps, encode_exception
+from mirabel.box.serving.outputs import ALL_TASKS
 from mirabel.box.serving.refusals import REFUSAL_REPLIES
 
 
 class ReplyStream(Protocol):
     method: str
 
-    def send_reply(self, request_id: str, reply: bytes) -> None: ...
+    def send_reply(self, request_id: str, reply: bytes, has_version: bool) -> None: ...
 
     def can_send_at_once(self, byte_count: int) -> bool: ...
 
@@ -40,16 +43,24 @@ class Call:
         self._engine = engine
         self._stream = stream
         self._arrival_s = arrival_s
-        self._request_id = ""
+        self._request_id = self._model_name = ""
+        self._has_version = False  # the reply names the served version
+        self._unparsed: tuple[Body, bool] | None = None  # the message, and whether it is compressed
         self._request: tuple[bytes, bytes] | None = None  # its HTTP head and body
         self._pending_reply: PendingReply | None = None
 
-    def start(self, message: Body, is_compressed: bool) -> None:
+    def start(self, message: Body, is_compressed: bool, error: HttpError | None) -> None:
+        """With `error`, which is then the reply, `message` is only the start of one."""
+        self._unparsed = message, is_compressed
+        if error is not None:
+            self._accept_reply(error.encode_reply())
+            return
         steps = self._translate_message(message, is_compressed)
         job = Job(steps, len(message), self._check_expiry, check_expiry=self._check_expiry)
         self._run_job(job, self._call_handler)
 
     def send_reply(self, reply: PendingReply, content: bytes, has_version: bool = True) -> bool:
+        self._has_version = has_version
         self._accept_reply(content)
         return True
 
@@ -61,22 +72,26 @@ class Call:
         return self._stream.can_send_at_once(byte_count)
 
     def delay_swap_for(self, reply: Reply) -> None:
-        """The stream does that for every response that it cannot send at once."""
+        self._has_version = True
 
     def _translate_message(self, message: Body, is_compressed: bool) -> Steps[Reply]:
         if is_compressed:
             message = yield from decompress_body(get_message_limits(self._pool), message)
         request = yield from translation.parse_message(self._stream.method, message)
-        self._request_id = getattr(request, "id", "")
+        self._request_id, self._unparsed = getattr(request, "id", ""), None
+        self._model_name = getattr(request, "model_name", "")
         self._request = yield from translation.translate_request(self._stream.method, request)
         return b""
 
     def _check_expiry(self, now_s: float) -> bytes | None:
-        """The tasks of a message that is not yet translated are unknown, so none counts it."""
         if (reason := self._engine.check_decoding(self._arrival_s, now_s)) is None:
             return None
-        self._engine.count_refusal(reason, (), 1)
-        self._engine.record_sent_refusal((), 1, self._arrival_s, "refusal", now_s)
+        if self._unparsed and self._stream.method in translation.INFERENCE_METHODS:
+            self._model_name, _ = _find_names(*self._unparsed)
+        names = self._engine.loaded.model.spec.task_names if self._engine.loaded else ()
+        tasks = tuple(i for i, name in enumerate(names) if self._model_name in (name, ALL_TASKS))
+        self._engine.count_refusal(reason, tasks, 1)
+        self._engine.record_sent_refusal(tasks, 1, self._arrival_s, "refusal", now_s)
         return REFUSAL_REPLIES[reason]
 
     def _call_handler(self, error_reply: Reply) -> None:
@@ -102,7 +117,21 @@ class Call:
     def _accept_reply(self, reply: Reply) -> None:
         if isinstance(reply, bytes):
             self._pending_reply = None  # it refers to this call, and no collection frees a cycle
-            self._stream.send_reply(self._request_id, reply)
+            if self._unparsed and self._stream.method == translation.STREAMING_METHOD:
+                _, self._request_id = _find_names(*self._unparsed)
+            self._stream.send_reply(self._request_id, reply, self._has_version)
         else:
             self._pending_reply = reply
             self.flush()
+
+
+def _find_names(message: Body, is_compressed: bool) -> tuple[str, str]:
+    content = memoryview(message)
+    if is_compressed:
+        try:
+            decompressor = zlib.decompressobj(zlib.MAX_WBITS | 32)
+            prefix = decompressor.decompress(content[:NAME_PREFIX_BYTES], NAME_PREFIX_BYTES)
+        except zlib.error:
+            prefix = b""
+        content = memoryview(prefix)
+    return find_request_names(content)

@@ -4,7 +4,9 @@ grpcio would own the socket, and so hide when a request arrived and when a reply
 journal/grpc.md.
 """
 
+import functools
 import math
+import re
 import socket
 import time
 from typing import cast
@@ -13,21 +15,46 @@ from mirabel.box.serving.connection import Connection, ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.grpc import http2
 from mirabel.box.serving.grpc.calls import Call, get_message_limits
-from mirabel.box.serving.grpc.streams import Stream
+from mirabel.box.serving.grpc.streams import ENCODINGS, STREAM_COUNT_MAX, Stream, StreamTable
 from mirabel.box.serving.grpc.translation import ROUTES, STREAMING_METHOD
 from mirabel.box.serving.http import HttpError
 
 _PREFACE_START = http2.PREFACE[:4]
 _METHODS = {f"/inference.GRPCInferenceService/{name}".encode(): name for name in ROUTES}
+_CONTENT_TYPE = re.compile(rb"application/grpc($|[+;])", re.IGNORECASE)
 _TIME_SLICE_S = 0.0005
+_LIMIT_ERROR = HttpError(503, f"refused: connections (the limit is {STREAM_COUNT_MAX} streams)")
+
+
+@functools.lru_cache(maxsize=32)
+def _check_headers(headers: http2.Headers) -> HttpError | None:
+    """Return the error that ends a stream with `headers`, if any."""
+    path, encoding = (item[:128].decode("latin-1") for item in (headers.path, headers.encoding))
+    is_implied = not headers.content_type and headers.path in _METHODS
+    if not (is_implied or _CONTENT_TYPE.match(headers.content_type)):
+        return HttpError(415, "HTTP/2 carries only application/grpc; use HTTP/1.1 for other routes")
+    if headers.method != b"POST":
+        return HttpError(405, "a gRPC call's method must be POST")
+    if headers.path not in _METHODS:
+        return HttpError(501, f"unknown method {path!r}")
+    if encoding and encoding not in ENCODINGS:
+        return HttpError(501, f"grpc-encoding {encoding!r} is not one of {', '.join(ENCODINGS)}")
+    return None
 
 
 class NewConnection(Connection):
     """Becomes a `GrpcConnection` or a plain `Connection` at its first bytes."""
 
-    def __init__(self, engine: InferenceEngine, pool: ConnectionPool, client: socket.socket):
+    def __init__(
+        self,
+        engine: InferenceEngine,
+        stream_table: StreamTable,
+        pool: ConnectionPool,
+        client: socket.socket,
+    ) -> None:
         super().__init__(pool, client)
         self._engine = engine
+        self._stream_table = stream_table
 
     def _handle_requests(self, now_s: float) -> None:
         connection: Connection = self
@@ -42,16 +69,17 @@ class NewConnection(Connection):
 
 class GrpcConnection(Connection):
     _engine: InferenceEngine
+    _stream_table: StreamTable
 
     def start_session(self, now_s: float) -> None:
         self.session = http2.Session(self._pool.settings.header_bytes_max)
         self._limits = get_message_limits(self._pool)
         self._streams: dict[int, Stream] = {}
+        self.blocked_streams: dict[Stream, float] = {}  # since when, the oldest first
         self._receiving_streams: dict[Stream, float] = {}  # since when, the oldest first
         self._unparsed_stream: Stream | None = None  # its input may hold a complete message
         self._stream_input_bytes = 0
         self._error_code: int | None = http2.NO_ERROR  # None once GOAWAY has named it
-        self._frame_started_at_s = math.inf  # of the incomplete frame
         self._handle_requests(now_s)
 
     @property
@@ -87,14 +115,29 @@ class GrpcConnection(Connection):
         self._discard_input()
         self.flush()
 
+    def release_input(self, error: HttpError) -> None:
+        """Other clients may share the connection, so only the oldest incomplete call ends."""
+        stream = next((stream for stream in self._receiving_streams if stream.input), None)
+        if stream is None:
+            self.refuse(error)
+        else:
+            self._end_incomplete_call(stream, error)
+
     def close_if_idle(self, since_s: float) -> bool:
-        is_busy = any(s.pending_count or s.blocked_at_s < math.inf for s in self._streams.values())
+        if self.read_at_s > since_s or self.blocked_streams:
+            return False
+        is_busy = any(stream.pending_count for stream in self._streams.values())
         return not is_busy and super().close_if_idle(since_s)
 
     def check_timeouts(self, now_s: float) -> None:
-        for stream in list(self._streams.values()):
-            if now_s - stream.blocked_at_s > self._pool.settings.transfer_timeout_s:
+        since_s = now_s - self._pool.settings.transfer_timeout_s
+        for stream, blocked_at_s in list(self.blocked_streams.items()):
+            if blocked_at_s < since_s:
                 stream.close()
+        if not self._output:  # or else the rest of a message is not being read
+            for stream, started_at_s in list(self._receiving_streams.items()):
+                if started_at_s < since_s:
+                    self._end_incomplete_call(stream, self._create_timeout_error())
         if not self._is_closed:
             super().check_timeouts(now_s)
 
@@ -104,14 +147,20 @@ class GrpcConnection(Connection):
 
     def remove_stream(self, stream: Stream) -> None:
         self._streams.pop(stream.id, None)
+        self._stream_table.pop(stream, None)
         self.session.remove_stream(stream.id)
         self._discard_stream_input(stream)
 
-    def open_stream(self, stream_id: int, path: bytes) -> None:
-        stream = Stream(self._pool, self, stream_id, _METHODS.get(path, ""))
-        self._streams[stream_id] = stream
-        if not stream.method:
-            stream.end_input(HttpError(501, f"unknown method {path[:128].decode('latin-1')!r}"))
+    def open_stream(self, stream_id: int, headers: http2.Headers) -> None:
+        stream = Stream(self._pool, self, stream_id, _METHODS.get(headers.path, ""))
+        if (error := _check_headers(headers)) is None and not self._stream_table.reserve_entry():
+            self._pool.refusal_counts["connections"] += 1
+            error = _LIMIT_ERROR
+        if self._is_closed:  # by a failed write of the evicted stream's status
+            return
+        self._streams[stream_id], self._stream_table[stream] = stream, None
+        if error is not None:
+            stream.end_input(error)
         elif stream.method != STREAMING_METHOD:
             self._receiving_streams[stream] = self.read_at_s
 
@@ -127,7 +176,7 @@ class GrpcConnection(Connection):
                 self._unparsed_stream = stream
 
     def resume_stream(self, stream_id: int) -> None:
-        if (stream := self._streams.get(stream_id)) and stream.blocked_at_s < math.inf:
+        if (stream := self._streams.get(stream_id)) and stream in self.blocked_streams:
             stream.send_output()
 
     def cancel_stream(self, stream_id: int) -> None:
@@ -147,9 +196,6 @@ class GrpcConnection(Connection):
         except http2.ProtocolError:
             self._error_code = http2.PROTOCOL_ERROR
             self.refuse(HttpError(400, "malformed HTTP/2 frame"))
-        if not self._is_closing:
-            started_at_s = next(iter(self._receiving_streams.values()), math.inf)
-            self._transfer_started_at_s = min(started_at_s, self._frame_started_at_s)
         self.flush()
         if self._count_input_bytes() != self._buffered_bytes:
             self._account_input()
@@ -157,10 +203,11 @@ class GrpcConnection(Connection):
 
     def _read_frame(self, now_s: float) -> bool:
         """Return whether there was a complete frame."""
-        if is_complete := self.session.read_frame(self._reader.buffer, self):
-            self._frame_started_at_s = math.inf
-        elif self._reader.buffer:
-            self._frame_started_at_s = min(self._frame_started_at_s, now_s)
+        is_complete = self.session.read_frame(self._reader.buffer, self)
+        if self.session.count_buffered_bytes() or (self._reader.buffer and not is_complete):
+            self._transfer_started_at_s = min(self._transfer_started_at_s, now_s)
+        elif not self._is_closing:
+            self._transfer_started_at_s = math.inf
         return is_complete
 
     def _start_call(self, now_s: float) -> bool:
@@ -168,25 +215,32 @@ class GrpcConnection(Connection):
         stream, self._unparsed_stream = self._unparsed_stream, None
         if stream is None or not stream.accepts_messages:
             return False
-        input_bytes = len(stream.input)
+        self._stream_input_bytes -= len(stream.input)
         try:
             message = stream.take_message(self._limits)
         except HttpError as error:
+            stream.input.clear()
             self._end_input(stream, error)
             return False
+        self._stream_input_bytes += len(stream.input)
         if message is None:
             if stream.has_input_ended:
                 self._end_input(stream)
             elif stream.input:
                 self._receiving_streams.setdefault(stream, now_s)
             return False
-        self._stream_input_bytes -= input_bytes - len(stream.input)
         self._receiving_streams.pop(stream, None)
         if stream.accepts_messages:
             self._unparsed_stream = stream
+            self._stream_table.move_to_end(stream)
         arrival_s = self._arrivals_s[not (self._reader.buffer or stream.input)]
         Call(self._pool, self._engine, stream, arrival_s).start(*message)
         return True
+
+    def _end_incomplete_call(self, stream: Stream, error: HttpError) -> None:
+        self._end_input(stream, error)
+        self._account_input()
+        self.flush()
 
     def _end_input(self, stream: Stream, error: HttpError | None = None) -> None:
         self._discard_stream_input(stream)
@@ -203,4 +257,5 @@ class GrpcConnection(Connection):
             stream.discard()
 
     def _count_input_bytes(self) -> int:
-        return len(self._reader.buffer) + self._stream_input_bytes
+        header_bytes = 0 if self._is_closing else self.session.count_buffered_bytes()
+        return len(self._reader.buffer) + self._stream_input_bytes + header_bytes

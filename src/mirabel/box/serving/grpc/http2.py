@@ -6,7 +6,7 @@ refusals. See journal/grpc.md.
 
 import struct
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import hpack
 
@@ -25,7 +25,7 @@ _DEFAULT_WINDOW_BYTES, _DEFAULT_FRAME_BYTES = 65_535, 16_384
 # A request that flow control or the stream limit kept in the client would look young when it is
 # already late, so both are far above what a box can answer within a deadline.
 _WINDOW_BYTES, _STREAM_COUNT_MAX = 1 << 30, 8192
-_DATA_FRAME_BYTES_MAX = 1 << 20
+_FRAME_BYTES_MAX = 1 << 20
 _CACHED_BLOCK_COUNT_MAX = 16
 
 
@@ -33,8 +33,18 @@ class ProtocolError(Exception):
     """The client has broken the framing, which ends the connection."""
 
 
+class Headers(NamedTuple):
+    path: bytes
+    method: bytes
+    content_type: bytes
+    encoding: bytes
+
+
+_HEADER_NAMES = (b":path", b":method", b"content-type", b"grpc-encoding")
+
+
 class Listener(Protocol):
-    def open_stream(self, stream_id: int, path: bytes) -> None: ...
+    def open_stream(self, stream_id: int, headers: Headers) -> None: ...
 
     def receive_data(self, stream_id: int, data: bytearray, is_last: bool) -> None: ...
 
@@ -61,7 +71,7 @@ class Session:
     def __init__(self, header_bytes_max: int) -> None:
         self.output = bytearray()  # the caller sends and clears it
         self._decoder = hpack.Decoder(header_bytes_max)
-        self._paths: dict[bytes, bytes] = {}  # by header block, while the dynamic table is the same
+        self._headers: dict[bytes, Headers] = {}  # by block, while the dynamic table is the same
         self._incomplete_headers: tuple[int, int, bytearray] | None = None  # stream, flags, block
         self._windows = _Windows(_DEFAULT_WINDOW_BYTES)
         self._streams: dict[int, _Windows] = {}
@@ -71,11 +81,16 @@ class Session:
         settings = {
             _MAX_CONCURRENT_STREAMS: _STREAM_COUNT_MAX,
             _INITIAL_WINDOW_SIZE: _WINDOW_BYTES,
-            _MAX_FRAME_SIZE: _DATA_FRAME_BYTES_MAX,
+            _MAX_FRAME_SIZE: _FRAME_BYTES_MAX,
             _MAX_HEADER_LIST_SIZE: header_bytes_max,
         }
         self._send_frame(_SETTINGS, 0, 0, b"".join(_SETTING.pack(*s) for s in settings.items()))
         self._send_frame(_WINDOW_UPDATE, 0, 0, _WINDOW_BYTES.to_bytes(4))
+
+    def count_buffered_bytes(self) -> int:
+        """Return the size of the header block that awaits a CONTINUATION, with a frame header."""
+        incomplete = self._incomplete_headers
+        return 0 if incomplete is None else _FRAME_HEADER.size + len(incomplete[2])
 
     def get_send_window(self, stream_id: int) -> int:
         return min(self._windows.send_bytes, self._streams[stream_id].send_bytes)
@@ -115,7 +130,7 @@ class Session:
             return False
         length_and_type, flags, stream_id = _FRAME_HEADER.unpack_from(buffer)
         (length, frame_type), stream_id = divmod(length_and_type, 256), stream_id & _31_BITS
-        if length > (_DATA_FRAME_BYTES_MAX if frame_type == _DATA else _DEFAULT_FRAME_BYTES):
+        if length > (_DEFAULT_FRAME_BYTES if frame_type == _SETTINGS else _FRAME_BYTES_MAX):
             raise ProtocolError("frame too large")
         if len(buffer) < (end := _FRAME_HEADER.size + length):
             return False
@@ -157,30 +172,31 @@ class Session:
             raise ProtocolError("invalid header block")
         if not flags & _END_HEADERS:
             return
-        self._incomplete_headers, path = None, self._decode_path(bytes(block))
+        self._incomplete_headers, headers = None, self._decode_headers(bytes(block))
         if stream_id > self._last_stream_id:  # or else these are trailers
             self._last_stream_id = stream_id
             if len(self._streams) >= _STREAM_COUNT_MAX:
                 self.reset_stream(stream_id, REFUSED_STREAM)
                 return
             self._streams[stream_id] = _Windows(self._initial_window_bytes)
-            listener.open_stream(stream_id, path)
+            listener.open_stream(stream_id, headers)
         if first_flags & _END_STREAM:
             listener.receive_data(stream_id, bytearray(), True)
 
-    def _decode_path(self, block: bytes) -> bytes:
-        if (path := self._paths.get(block)) is None:
+    def _decode_headers(self, block: bytes) -> Headers:
+        if (headers := self._headers.get(block)) is None:
             try:
-                path = dict(self._decoder.decode(block, raw=True)).get(b":path", b"")
+                values = dict(self._decoder.decode(block, raw=True))
             except hpack.HPACKError:
                 raise ProtocolError("invalid HPACK") from None
+            headers = Headers(*[values.get(name, b"") for name in _HEADER_NAMES])
             # A block of one-byte indices, as a client's repeated call has, changes no table.
             is_indexed = bool(block) and min(block) > 0x80 and max(block) < 0xFF
-            if not is_indexed or len(self._paths) >= _CACHED_BLOCK_COUNT_MAX:
-                self._paths.clear()
+            if not is_indexed or len(self._headers) >= _CACHED_BLOCK_COUNT_MAX:
+                self._headers.clear()
             if is_indexed:
-                self._paths[block] = path
-        return path
+                self._headers[block] = headers
+        return headers
 
     def _count_received_bytes(self, stream_id: int, byte_count: int) -> None:
         for window_id, windows in ((0, self._windows), (stream_id, self._streams.get(stream_id))):

@@ -4,11 +4,16 @@ They have a descriptor pool of their own, since tritonclient and kserve each reg
 in the default pool. Unlike protoc's output, this table is not tied to one release of protobuf.
 """
 
+import contextlib
 from collections.abc import Iterator
 from typing import Any
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
+
+# Serializers write fields in the order of their numbers, so this much has a request's name and id.
+NAME_PREFIX_BYTES = 4096
+_SEARCHED_FIELD_COUNT_MAX = 64
 
 _Field = descriptor_pb2.FieldDescriptorProto
 _VARINT, _LENGTH_DELIMITED, _FIXED_BYTES = 0, 2, {1: 8, 5: 4}  # wire types
@@ -113,6 +118,20 @@ def scan_fields(descriptor: Any, content: memoryview) -> Iterator[int]:
         else:
             raise DecodeError(f"unknown wire type {wire_type}")
         yield packed_bytes
+
+
+def find_request_names(content: memoryview) -> tuple[str, str]:
+    """Return `model_name` and `id` from the start of a `ModelInferRequest`, or empty strings."""
+    values, end = {}, 0
+    with contextlib.suppress(DecodeError):
+        for _ in range(_SEARCHED_FIELD_COUNT_MAX):
+            tag, end = _read_varint(content, end)
+            byte_count, start = _read_varint(content, end)
+            if tag % 8 != _LENGTH_DELIMITED or (end := start + byte_count) > len(content):
+                break
+            values[tag // 8] = content[start:end][:NAME_PREFIX_BYTES]
+    name, request_id = (str(values.get(number, b""), "utf-8", "replace") for number in (1, 3))
+    return name, request_id
 
 
 def _read_varint(content: memoryview, start: int) -> tuple[int, int]:

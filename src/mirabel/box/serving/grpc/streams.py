@@ -2,18 +2,26 @@
 
 import functools
 import logging
-import math
 import time
+from collections import OrderedDict
 from typing import Protocol, cast
 from urllib.parse import quote
 
 from mirabel.box.serving.connection import Connection, ConnectionPool
 from mirabel.box.serving.grpc import http2
+from mirabel.box.serving.grpc.messages import NAME_PREFIX_BYTES
 from mirabel.box.serving.grpc.translation import STREAMING_METHOD, translate_reply
 from mirabel.box.serving.http import HttpError, RequestHead
 
 logger = logging.getLogger(__name__)
 
+STREAM_COUNT_MAX = 16_384  # of all connections; each takes about 0.6 kB
+ENCODINGS = ("identity", "deflate", "gzip")
+
+_EVICTION_ATTEMPT_COUNT = 8
+_EVICTION_ERROR = HttpError(503, "refused: connections (the box has closed this idle stream)")
+# A client that does not speak gRPC ignores `grpc-status`, so these are sent as the HTTP status.
+_NOT_GRPC_STATUSES = (405, 415)
 _PREFIX_BYTES = 5  # a message's compression flag and length
 _HEADERS = {":status": "200", "content-type": "application/grpc"}
 _HEADER_BLOCK = http2.encode_headers(_HEADERS)
@@ -25,6 +33,7 @@ _ERROR_LENGTH_MAX = 512  # clients refuse trailers above 8 KiB
 class Transport(Protocol):
     session: http2.Session
     has_unsent_version: bool
+    blocked_streams: dict["Stream", float]  # since when
 
     def remove_stream(self, stream: "Stream") -> None: ...
 
@@ -38,10 +47,9 @@ class Transport(Protocol):
 class Stream:
     """While flow control holds back its output, it is one of the pool's blocked connections.
 
-    It then delays a swap, and counts against `buffered_bytes_max`, as an unread HTTP reply does.
+    As an unread HTTP reply does, it then counts against `buffered_bytes_max`, and delays a swap
+    if that output names a version.
     """
-
-    has_unsent_version = True
 
     def __init__(self, pool: ConnectionPool, transport: Transport, id: int, method: str) -> None:
         self.id = id
@@ -50,21 +58,43 @@ class Stream:
         self.pending_count = 0  # of the messages that await their reply
         self.has_input_ended = False
         self.accepts_messages = True
-        self.blocked_at_s = math.inf
         self._pool = pool
         self._transport = transport
         self._output = bytearray()
+        self._versioned_bytes = 0  # of `_output`, to the end of the last response with a version
+        self._skipped_bytes = 0  # the rest of an oversized message
         self._error = (200, "")  # its HTTP status and message
         self._has_sent_headers = self._is_removed = False
 
-    def take_message(self, limits: RequestHead) -> tuple[bytearray, bool] | None:
-        """Return the next complete message, and whether it is compressed. May raise `HttpError`."""
+    @property
+    def has_unsent_version(self) -> bool:
+        return self._versioned_bytes > 0
+
+    @property
+    def is_idle(self) -> bool:
+        is_busy = self.pending_count or self.input or self._output or self._skipped_bytes
+        return self.method == STREAMING_METHOD and not is_busy
+
+    def take_message(self, limits: RequestHead) -> tuple[bytearray, bool, HttpError | None] | None:
+        """Return the arguments of `Call.start` for the next message. May raise `HttpError`."""
+        if self._skipped_bytes:
+            skipped_bytes = min(self._skipped_bytes, len(self.input))
+            del self.input[:skipped_bytes]
+            self._skipped_bytes -= skipped_bytes
         if len(self.input) >= _PREFIX_BYTES:
-            byte_count = int.from_bytes(self.input[1:_PREFIX_BYTES])
-            limits.check_body_size(byte_count)
-            if len(self.input) >= (end := _PREFIX_BYTES + byte_count):
-                message = self.input[_PREFIX_BYTES:end], bool(self.input[0])
+            byte_count = taken_bytes = int.from_bytes(self.input[1:_PREFIX_BYTES])
+            refusal = None
+            try:
+                limits.check_body_size(byte_count)
+            except HttpError as error:
+                if self.method != STREAMING_METHOD:
+                    raise
+                refusal = error.with_traceback(None)  # which would make a cycle with this frame
+                taken_bytes = min(byte_count, NAME_PREFIX_BYTES)
+            if len(self.input) >= (end := _PREFIX_BYTES + taken_bytes):
+                message = self.input[_PREFIX_BYTES:end], bool(self.input[0]), refusal
                 del self.input[:end]
+                self._skipped_bytes = byte_count - taken_bytes
                 self.pending_count += 1
                 self.accepts_messages = self.method == STREAMING_METHOD
                 return message
@@ -82,10 +112,11 @@ class Stream:
     def can_send_at_once(self, byte_count: int) -> bool:
         if self._is_removed or self._output:
             return False
+        byte_count *= self.pending_count  # the admitted calls' responses come first
         window_bytes = self._transport.session.get_send_window(self.id)
         return byte_count <= window_bytes and self._transport.can_send_at_once(byte_count)
 
-    def send_reply(self, request_id: str, reply: bytes) -> None:
+    def send_reply(self, request_id: str, reply: bytes, has_version: bool) -> None:
         """Send the response for the HTTP `reply`. The engine calls this, so it must not raise."""
         if self._is_removed:
             return
@@ -98,6 +129,8 @@ class Stream:
                 message = translate_reply(self.method, request_id, reply)
                 self._output += b"\0%b%b" % (len(message).to_bytes(4), message)
                 self._pool.unsent_bytes += _PREFIX_BYTES + len(message)
+                if has_version:
+                    self._versioned_bytes = len(self._output)
             except HttpError as error:
                 self._set_error(error)
             self.send_output()
@@ -117,7 +150,9 @@ class Stream:
         if output and (sent_bytes := session.send_data(self.id, output)):
             del output[:sent_bytes]
             self._pool.unsent_bytes -= sent_bytes
-            self._transport.has_unsent_version = True
+            if self._versioned_bytes:
+                self._versioned_bytes = max(0, self._versioned_bytes - sent_bytes)
+                self._transport.has_unsent_version = True
         self._record_blocking()
         if not (output or self.pending_count or self.accepts_messages or self._is_removed):
             trailers = _encode_trailers(*self._error, self._has_sent_headers)
@@ -125,6 +160,10 @@ class Stream:
             if not self.has_input_ended:
                 session.reset_stream(self.id, http2.NO_ERROR)
             self.discard()
+
+    def evict(self) -> None:
+        self.end_input(_EVICTION_ERROR)
+        self._transport.flush()
 
     def close(self) -> None:
         """Cancel the call, whose client does not read its responses."""
@@ -136,19 +175,35 @@ class Stream:
         self._is_removed, self.accepts_messages = True, False
         self._pool.unsent_bytes -= len(self._output)
         self._output.clear()
+        self._versioned_bytes = 0
         self._record_blocking()
         self._transport.remove_stream(self)
 
     def _record_blocking(self) -> None:
         blocked, key = self._pool.blocked_connections, cast(Connection, self)
         if self._output:
-            self.blocked_at_s = blocked.setdefault(key, time.monotonic())
+            self._transport.blocked_streams[self] = blocked.setdefault(key, time.monotonic())
             self._pool.limit_unsent_bytes()
         elif blocked.pop(key, None):
-            self.blocked_at_s = math.inf
+            del self._transport.blocked_streams[self]
 
     def _set_error(self, error: HttpError) -> None:
         self._error = error.status, str(error)[:_ERROR_LENGTH_MAX]
+
+
+class StreamTable(OrderedDict[Stream, None]):
+    """The streams of all connections, the least recently used first."""
+
+    def reserve_entry(self) -> bool:
+        """Return whether one more fits. At the limit, an idle stream gives way to it."""
+        for _ in range(_EVICTION_ATTEMPT_COUNT):
+            if len(self) < STREAM_COUNT_MAX:
+                return True
+            if (stream := next(iter(self))).is_idle:
+                stream.evict()
+            else:
+                self.move_to_end(stream)
+        return len(self) < STREAM_COUNT_MAX
 
 
 @functools.lru_cache(maxsize=32)
@@ -156,4 +211,11 @@ def _encode_trailers(http_status: int, message: str, has_sent_headers: bool) -> 
     trailers = {"grpc-status": str(_STATUS_CODES.get(http_status, _INTERNAL_STATUS_CODE))}
     if message:
         trailers["grpc-message"] = quote(message, safe=" '(),:;=[]")
-    return http2.encode_headers(trailers if has_sent_headers else _HEADERS | trailers)
+    if has_sent_headers:
+        return http2.encode_headers(trailers)
+    headers = dict(_HEADERS)
+    if http_status in _NOT_GRPC_STATUSES:
+        headers[":status"] = str(http_status)
+    elif http_status == 501:
+        headers["grpc-accept-encoding"] = ",".join(ENCODINGS)
+    return http2.encode_headers(headers | trailers)

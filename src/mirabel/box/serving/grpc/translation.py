@@ -30,7 +30,7 @@ ROUTES = {
     "RepositoryIndex": "POST /v2/repository/index",
 }
 
-_INFERENCE_METHODS = ("ModelInfer", STREAMING_METHOD)
+INFERENCE_METHODS = ("ModelInfer", STREAMING_METHOD)
 _PARAMETER_FIELDS = {bool: "bool_param", int: "int64_param", float: "double_param"}
 _NAME_LENGTH_MAX = 256  # no task or version is longer, so a truncated one is unknown too
 _ENTRY_COUNT_MAX = 1024
@@ -67,7 +67,7 @@ def _wait_for_parsing_time(name: str, content: memoryview) -> Steps[None]:
 
 def translate_request(method: str, request: Any) -> Steps[tuple[bytes, bytes]]:
     """Return the head and the body of the HTTP request."""
-    if method in _INFERENCE_METHODS:
+    if method in INFERENCE_METHODS:
         text, binary = yield from _encode_inference(request)
         names = request.model_name, request.model_version
     else:
@@ -160,7 +160,7 @@ def translate_reply(method: str, request_id: str, reply: bytes) -> bytes:
         response.ready = False
     elif status != 200 and "error" in document:  # a readiness route's 503 has none
         raise HttpError(status, document["error"])
-    elif method in _INFERENCE_METHODS:
+    elif method in INFERENCE_METHODS:
         answer = response.infer_response if method == STREAMING_METHOD else response
         _fill_answer(answer, document, body[json_bytes:])
     else:
