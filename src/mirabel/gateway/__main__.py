@@ -14,7 +14,8 @@ import msgspec
 
 from mirabel.common.allocator import keep_freed_memory
 from mirabel.common.logs import configure_logging
-from mirabel.coordinator.memory import reduce_garbage_collection
+from mirabel.coordinator.memory import RELEASE_PERIOD_FRACTION, reduce_garbage_collection
+from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.gateway_pool import ProcessSettings
 from mirabel.coordinator.transport.listener import create_event_loop, serve_sockets
@@ -26,6 +27,20 @@ from mirabel.gateway.statistics import ProcessStatistics
 from mirabel.gateway.upstream import ReplicaLink
 from mirabel.security.tls import create_replica_context, create_server_context
 from mirabel.wire.resolver import start_lookups
+
+RELEASE_RETRY_INTERVAL_S = 60.0  # while the gateway knows of no round
+
+
+async def _release_memory_each_round(gateway: Gateway, relay: Relay) -> None:
+    """A failed request's traceback can form a cycle, and full collections are otherwise rare."""
+    while True:
+        delay_s = RELEASE_RETRY_INTERVAL_S
+        with contextlib.suppress(UnavailableError):
+            period_s = gateway.follower.get_state()[0].period_s
+            remaining_s = max(gateway.follower.get_remaining_s(), 0.0)
+            delay_s = remaining_s + RELEASE_PERIOD_FRACTION * period_s
+        await asyncio.sleep(delay_s)
+        await relay.release_memory()
 
 
 async def _serve_until_parent_exits(settings: ProcessSettings) -> None:
@@ -65,6 +80,10 @@ async def _serve_until_parent_exits(settings: ProcessSettings) -> None:
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         fail_over = link.fail_over if len(urls) > 1 else None
         stack.callback(tasks.create_task(gateway.run(fail_over)).cancel)
+        if fail_over is not None:
+            stack.callback(tasks.create_task(link.return_to_preferred_replica()).cancel)
+        if not is_local:  # a replica calls `release_memory` on its own gateways
+            stack.callback(tasks.create_task(_release_memory_each_round(gateway, relay)).cancel)
         await channel.serve_calls(relay, statistics)
 
 

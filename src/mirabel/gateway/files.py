@@ -18,6 +18,7 @@ class FileCache:
     def __init__(self, follower: FleetFollower, upstream: Upstream) -> None:
         self._follower = follower
         self._upstream = upstream
+        self._running: set[Fetch] = set()  # each continues after its boxes have given up
         self._fetches = weakref.WeakValueDictionary[str, Fetch]()  # by the content's digest
 
     def find_offered_digest(self, path: str, box_id: str) -> str | None:
@@ -42,12 +43,18 @@ class FileCache:
             # Another box's fetch may have failed for a reason of that box's own.
             if (newer := self._fetches.get(digest)) is None or newer is fetch:
                 newer = asyncio.create_task(self._upstream.fetch_file(path, authorization))
-                asyncio.get_running_loop().call_later(CACHE_DURATION_S, newer.done)  # a reference
+                self._running.add(newer)
+                newer.add_done_callback(self._finish_fetch)
             fetch = self._fetches[digest] = newer
             await asyncio.wait([fetch])
         if not _has_content(fetch, digest):
             raise UnavailableError(f"the replica did not send {path}")
         return fetch
+
+    def _finish_fetch(self, fetch: Fetch) -> None:
+        self._running.remove(fetch)
+        if not (fetch.cancelled() or fetch.exception()):
+            asyncio.get_running_loop().call_later(CACHE_DURATION_S, fetch.done)  # a reference
 
 
 def _has_content(fetch: Fetch, digest: str) -> bool:

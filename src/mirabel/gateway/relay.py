@@ -10,6 +10,7 @@ import gc
 import secrets
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
+from types import AsyncGeneratorType
 
 import aiohttp
 from aiohttp import hdrs, web
@@ -82,9 +83,16 @@ class Relay:
             cancel_on_disconnect()  # which closes the connection to the replica
         content = request.content
         is_whole = content.is_eof() and hdrs.TRANSFER_ENCODING not in request.headers
-        body = content.read_nowait() or None if is_whole else _generate_body(request)
-        async with self.call_replica(request, _copy_headers(request.headers), body) as reply:
-            return await relay_reply(request, reply)
+        chunks = None if is_whole else _generate_body(request)
+        body = chunks or content.read_nowait() or None
+        try:
+            async with self.call_replica(request, _copy_headers(request.headers), body) as reply:
+                return await relay_reply(request, reply)
+        finally:
+            # After an error the client cancels its writer, but does not wait for it. The server
+            # reads the rest of the body next, and a second reader is an error.
+            if isinstance(chunks, AsyncGeneratorType) and chunks.ag_running:
+                await asyncio.sleep(0)
 
     def call_replica(
         self, request: web.Request, headers: Mapping[str, str], body: object = None

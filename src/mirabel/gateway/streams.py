@@ -96,6 +96,11 @@ class StreamService:
             if not streams:
                 del self._streams[identity.name]
             stream.abort()
+        await socket.close(drain=False)
+        # The socket keeps its last error, whose frames refer to the socket. Only a full collection
+        # would free that cycle, with the connection's buffers.
+        if (error := socket.exception()) is not None:
+            error.__traceback__ = error.__context__ = error.__cause__ = None
         return socket
 
     async def push_directives(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import logging
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from http import HTTPStatus
@@ -23,7 +24,8 @@ from mirabel.coordinator.api.gateway_messages import (
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.replication.health import PAUSE_DURATION_MAX_S
-from mirabel.coordinator.transport.transfers import create_session
+from mirabel.gateway.replica_session import ReplicaSession
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.wire.boxes import UploadStatus
 
 logger = logging.getLogger(__name__)
@@ -31,10 +33,13 @@ logger = logging.getLogger(__name__)
 REPLY_TIMEOUT_S = PAUSE_DURATION_MAX_S + VIEW_INTERVAL_S
 BODY_TIMEOUT_S = 30.0  # the first view has every enrolled box
 FETCH_PAUSE_MAX_S = 10.0  # every box waits for one fetch, whose connection may be lost silently
+PREFIX_DURATION_S = 600.0  # a cut fetch resumes from its bytes for this long
+RETURN_INTERVAL_S = 30.0
+_RANGE_STATUSES = (HTTPStatus.PARTIAL_CONTENT, HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
 
 
 class ReplicaLink:
-    """Stays with one of `urls` until `fail_over`."""
+    """Sends new requests to one of `urls`, and prefers the first."""
 
     def __init__(
         self,
@@ -45,22 +50,36 @@ class ReplicaLink:
         self._urls = [url.rstrip("/") for url in urls]
         self._headers: dict[str, str] = {hdrs.AUTHORIZATION: f"Bearer {credential}"}
         self._create_connector = create_connector
-        self._session = create_session(create_connector())
-        self._closings: set[asyncio.Task[None]] = set()
-        self._head_timeouts: set[asyncio.Timeout] = set()  # of the requests that await a reply
+        self._session = ReplicaSession(self._urls[0], create_connector())
+        self._closings: dict[asyncio.Task[None], ReplicaSession] = {}
+        self._call_timeouts: set[asyncio.Timeout] = set()  # of the gateway's own requests
         self._last_errors: dict[str, str] = {}  # by URL, so that each is logged once
+        # By path: the digest of a file whose fetch was cut, its first bytes, and their expiry.
+        self._prefixes: dict[str, tuple[str, io.BytesIO, asyncio.TimerHandle]] = {}
 
     async def close(self) -> None:
-        await asyncio.gather(self._session.close(), *self._closings)
+        closings = dict(self._closings)
+        for session in (self._session, *closings.values()):
+            await session.close()
+        for closing in closings:
+            closing.cancel()
+        await asyncio.gather(*closings, return_exceptions=True)
 
     def fail_over(self) -> None:
-        """This ends the requests in progress, which a silent replica would hold for ever."""
-        self._urls.append(self._urls.pop(0))
-        while self._head_timeouts:  # closing the session would miss those that are connecting
-            self._head_timeouts.pop().reschedule(0)
-        session, self._session = self._session, create_session(self._create_connector())
-        self._closings.add(closing := asyncio.create_task(session.close()))
-        closing.add_done_callback(self._closings.remove)
+        """Transfers continue unless their replica is silent: they may be what has delayed it."""
+        while self._call_timeouts:
+            if not (timeout := self._call_timeouts.pop()).expired():
+                timeout.reschedule(0)
+        url = self._urls[(self._urls.index(self._session.url) + 1) % len(self._urls)]
+        self._replace_session(ReplicaSession(url, self._create_connector()), PAUSE_DURATION_MAX_S)
+
+    async def return_to_preferred_replica(self) -> None:
+        """Forever. The processes of a gateway then share a replica again, and gateways spread."""
+        while True:
+            await asyncio.sleep(RETURN_INTERVAL_S)
+            url = self._urls[0]
+            if self._session.url != url and await self._is_ready(url):
+                self._replace_session(ReplicaSession(url, self._create_connector()), BODY_TIMEOUT_S)
 
     @contextlib.asynccontextmanager
     async def send_request(
@@ -68,12 +87,10 @@ class ReplicaLink:
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """`path` is encoded, and may have a query."""
         try:
-            url = URL(self._urls[0] + path, encoded=True)
-            async with self._end_at_failover():
-                reply = await self._session.request(
-                    method, url, headers=headers, data=body, allow_redirects=False
-                )
-            async with reply:
+            url = URL(self._session.url + path, encoded=True)
+            async with await self._session.send_request(
+                method, url, headers=headers, data=body
+            ) as reply:
                 yield reply
         except aiohttp.ClientError as error:
             raise ConnectionError(f"the replica did not answer: {error}") from None
@@ -92,47 +109,85 @@ class ReplicaLink:
         return msgspec.msgpack.decode(body, type=dict[str, UploadStatus])
 
     async def fetch_file(self, path: str, authorization: str) -> tuple[str, Bytes]:
-        chunks, loop = [], asyncio.get_running_loop()
-        async with (
-            asyncio.timeout(FETCH_PAUSE_MAX_S) as timeout,
-            self.send_request("GET", path, {hdrs.AUTHORIZATION: authorization}) as reply,
-        ):
-            async for chunk in reply.content.iter_any():
-                chunks.append(chunk)
-                if not timeout.expired():
-                    timeout.reschedule(loop.time() + FETCH_PAUSE_MAX_S)
-        return reply.headers.get(hdrs.ETAG, "").strip('"'), b"".join(chunks)
-
-    @contextlib.asynccontextmanager
-    async def _end_at_failover(self) -> AsyncIterator[None]:
+        """Return the digest that the replica states, and the content. A cut fetch resumes."""
+        (digest, content), loop = self._take_prefix(path), asyncio.get_running_loop()
+        headers: dict[str, str] = {hdrs.AUTHORIZATION: authorization}
+        if content.tell():
+            headers[hdrs.RANGE] = f"bytes={content.tell()}-"
         try:
-            async with asyncio.timeout(None) as timeout:
-                self._head_timeouts.add(timeout)
-                yield
-        except TimeoutError:
-            if not timeout.expired():  # the sender's body has stalled
-                raise
-            raise ConnectionError("the gateway has left its replica") from None
+            async with (
+                asyncio.timeout(FETCH_PAUSE_MAX_S) as timeout,
+                self.send_request("GET", path, headers) as reply,
+            ):
+                stated_digest = reply.headers.get(hdrs.ETAG, "").strip('"')
+                if reply.status == HTTPStatus.OK:
+                    digest, content = stated_digest, io.BytesIO()
+                elif reply.status != HTTPStatus.PARTIAL_CONTENT or stated_digest != digest:
+                    if reply.status in _RANGE_STATUSES:  # the prefix is of other content
+                        content = io.BytesIO()
+                    raise UnavailableError(f"the replica answered {path} with {reply.status}")
+                async for chunk in reply.content.iter_any():
+                    content.write(chunk)
+                    if not timeout.expired():
+                        timeout.reschedule(loop.time() + FETCH_PAUSE_MAX_S)
+        except Exception:
+            if content.tell():
+                self._keep_prefix(path, digest, content)
+            raise
+        return digest, content.getvalue()
+
+    def _take_prefix(self, path: str) -> tuple[str, io.BytesIO]:
+        if path not in self._prefixes:
+            return "", io.BytesIO()
+        digest, content, expiry = self._prefixes.pop(path)
+        expiry.cancel()
+        return digest, content
+
+    def _keep_prefix(self, path: str, digest: str, content: io.BytesIO) -> None:
+        self._take_prefix(path)
+        if len(self._prefixes) > VARIANT_COUNT_MAX:
+            self._take_prefix(next(iter(self._prefixes)))
+        expiry = asyncio.get_running_loop().call_later(PREFIX_DURATION_S, self._take_prefix, path)
+        self._prefixes[path] = digest, content, expiry
+
+    def _replace_session(self, session: ReplicaSession, silence_s: float) -> None:
+        previous, self._session = self._session, session
+        closing = asyncio.create_task(previous.close_when_silent(silence_s))
+        self._closings[closing] = previous
+        closing.add_done_callback(self._closings.pop)
+
+    async def _is_ready(self, url: str) -> bool:
+        session = ReplicaSession(url, self._create_connector())
+        try:
+            async with (
+                asyncio.timeout(REPLY_TIMEOUT_S),
+                await session.send_request("GET", f"{url}/readyz") as reply,
+            ):
+                return reply.status == HTTPStatus.OK
+        except (aiohttp.ClientError, OSError):
+            return False
         finally:
-            self._head_timeouts.discard(timeout)
+            await session.close()
 
     async def _call_replica(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """A refusal concerns the gateway's own credential, so a box must not take it for final."""
-        url, loop = self._urls[0], asyncio.get_running_loop()
+        url, loop = self._session.url, asyncio.get_running_loop()
+        timeout = asyncio.timeout(REPLY_TIMEOUT_S)
         try:
-            async with (
-                asyncio.timeout(REPLY_TIMEOUT_S) as timeout,
-                self.send_request(method, path, self._headers, body) as reply,
-            ):
-                if not timeout.expired():
-                    timeout.reschedule(loop.time() + BODY_TIMEOUT_S)
-                content = await reply.read()
+            async with timeout:
+                self._call_timeouts.add(timeout)
+                async with self.send_request(method, path, self._headers, body) as reply:
+                    if timeout in self._call_timeouts and not timeout.expired():
+                        timeout.reschedule(loop.time() + BODY_TIMEOUT_S)
+                    content = await reply.read()
             if reply.status < HTTPStatus.BAD_REQUEST:
                 self._last_errors.pop(url, None)
                 return content
             error = f"HTTP {reply.status}: {content[:500].decode(errors='replace')}"
         except (ConnectionError, TimeoutError) as cause:
             error = str(cause) or "timeout"
+        finally:
+            self._call_timeouts.discard(timeout)
         if path == VIEW_PATH and self._last_errors.get(url) != error:
             self._last_errors[url] = error
             logger.warning("replica_unavailable", extra={"url": url, "error": error})

@@ -55,10 +55,14 @@ PEER_CHUNK_COUNT_MAX = 512
 CLIENT_KEEPALIVE_S = 2.0
 
 
-def create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
+def create_session(
+    connector: aiohttp.BaseConnector,
+    request_class: type[aiohttp.ClientRequest] = aiohttp.ClientRequest,
+) -> aiohttp.ClientSession:
     """Create a session that has no timeout, and changes neither headers nor bodies."""
     return aiohttp.ClientSession(
         connector=connector,
+        request_class=request_class,
         cookie_jar=aiohttp.DummyCookieJar(),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=(hdrs.ACCEPT, hdrs.ACCEPT_ENCODING, hdrs.CONTENT_TYPE, hdrs.USER_AGENT),
