@@ -51,6 +51,13 @@ async def test_client_fails_over_and_stays_with_the_healthy_replica(fleet, clien
     assert len(fleet.replicas[0].paths) == 1
 
 
+async def test_error_in_a_background_task_of_an_upload_reaches_its_caller(client, monkeypatch):
+    monkeypatch.setattr(client, "_select_attempt", mock.AsyncMock(side_effect=KeyError("injected")))
+    with pytest.raises(KeyError):
+        async with asyncio.timeout(5):
+            await client.upload_update(UPLOAD)
+
+
 async def test_reports_return_to_the_first_replica_once_it_answers(fleet, client, monkeypatch):
     monkeypatch.setattr("mirabel.wire.client.REBALANCE_INTERVAL_S", 0.0)
     current_urls = []

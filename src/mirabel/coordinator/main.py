@@ -70,13 +70,13 @@ async def _run_tasks(node: Node, gateways: GatewayRoutes, own_gateway: Gateway |
     replica, membership = node.replica, node.membership
     started_at = asyncio.get_running_loop().time()
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(node.update_soft_state())
-        tasks.create_task(gateways.follow_head())
+        tasks.create_task(restart_on_error(node.update_soft_state))
+        tasks.create_task(restart_on_error(gateways.follow_head))
         if own_gateway is not None:
             tasks.create_task(restart_on_error(own_gateway.run))
         tasks.create_task(restart_on_error(node.update_status_periodically))
         for peer_id in node.peers.states:
-            tasks.create_task(node.send_heartbeats(peer_id))
+            tasks.create_task(restart_on_error(node.send_heartbeats, peer_id))
             tasks.create_task(restart_on_error(node.copy_last_reports, peer_id))
             fetch_reports = functools.partial(node.peers.fetch_last_reports, peer_id)
             tasks.create_task(restart_on_error(follow_peer_silences, node.monitor, fetch_reports))
@@ -102,7 +102,7 @@ async def _run_tasks(node: Node, gateways: GatewayRoutes, own_gateway: Gateway |
         tasks.create_task(node.registry.refresh_periodically())
         tasks.create_task(node.disk.probe_periodically())
         tasks.create_task(node.follow_leader())
-        tasks.create_task(node.follow_manifests())
+        tasks.create_task(restart_on_error(node.follow_manifests))
         tasks.create_task(restart_on_error(drive_rollouts, node))
         tasks.create_task(restart_on_error(node.outdated_state.follow_commands))
         tasks.create_task(keep_deadline(node, started_at))

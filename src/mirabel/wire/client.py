@@ -362,8 +362,14 @@ class CoordinatorClient:
         starter = asyncio.create_task(start_attempts())
         watcher = asyncio.create_task(watch_progress())
         try:
-            return await outcome
+            done, _ = await asyncio.wait(
+                (outcome, starter, watcher), return_when=asyncio.FIRST_COMPLETED
+            )
+            if not outcome.done():
+                done.pop().result()  # raises, since neither task returns before the outcome
+            return outcome.result()
         finally:
+            outcome.cancel()
             starter.cancel()
             watcher.cancel()
             for attempt in attempts.values():

@@ -59,8 +59,10 @@ class RoundTimer:
             is_due = lead_s > 0 and self._view.get_remaining_s() <= lead_s
             # Every replica does, since any may have to close the round after a failure.
             if is_due and not node.is_closing and node.waiting_reason is None:
-                with contextlib.suppress(Exception):  # the close fails likewise, and reports it
+                try:
                     await node.replica.rounds.prepare_stable_step(head)
+                except Exception as error:  # the close tries again
+                    logger.warning("stable_step_not_prepared", extra={"error": repr(error)})
                 return
             await asyncio.sleep(CHECK_INTERVAL_S)
 
