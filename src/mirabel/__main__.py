@@ -1,5 +1,6 @@
 """The entry point of the `mirabel` command."""
 
+import contextlib
 import os
 import sys
 from pathlib import Path
@@ -10,7 +11,8 @@ def main() -> None:
     # the machine and make fork() unsafe.
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
-    sys.path.append(str(Path.cwd()))  # --model may name a module in the working directory
+    with contextlib.suppress(FileNotFoundError):  # the directory has been deleted
+        sys.path.append(str(Path.cwd()))  # --model may name a module in the working directory
 
     from mirabel.cli.application import run_application
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from mirabel.box import sealed_files
-from mirabel.box.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
 from mirabel.box.sealed_files import map_sealed_copy, map_sealed_tensors
 from mirabel.box.verified_models import VerifiedModelReader
+from mirabel.common.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import blake3
 import numpy as np
 
-from mirabel.box import memory_files
+from mirabel.common import memory_files
 from mirabel.common.files import compute_digest, compute_file_digest
 from mirabel.common.mappings import CopyableMapping
 from mirabel.learning.model.backbone import Weights

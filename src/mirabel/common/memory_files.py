@@ -1,6 +1,7 @@
 """Linux's memory files. Some Python builds, such as conda-forge's, lack these names."""
 
 import ctypes
+import os
 
 F_ADD_SEALS, F_GET_SEALS = 1033, 1034
 F_SEAL_SHRINK, F_SEAL_WRITE = 2, 8
@@ -14,3 +15,10 @@ def create_memory_file(name: str) -> int:
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), "memfd_create failed")
     return descriptor
+
+
+def copy_to_memory_file(name: str, content: bytes) -> int:
+    """Return a descriptor that a child process can inherit. It needs no writable directory."""
+    with os.fdopen(create_memory_file(name), "wb") as file:
+        file.write(content)
+        return os.dup(file.fileno())

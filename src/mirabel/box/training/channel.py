@@ -21,7 +21,6 @@ import struct
 import msgspec
 import numpy as np
 
-from mirabel.box.memory_files import create_memory_file
 from mirabel.box.training.messages import (
     Checkpoint,
     CheckpointHeader,
@@ -30,6 +29,7 @@ from mirabel.box.training.messages import (
     TrainerMessage,
     TrainingJob,
 )
+from mirabel.common.memory_files import create_memory_file
 from mirabel.learning.variants.trials import TrialResult
 
 _MESSAGE_BYTES_MAX = 1 << 16

@@ -10,13 +10,13 @@ import shutil
 import socket
 import ssl
 import subprocess
-import tempfile
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from mirabel.common.errors import OperationError
+from mirabel.common.memory_files import copy_to_memory_file
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus.etcd_client import EtcdGateway
@@ -204,13 +204,8 @@ def _create_tls_files(config: CoordinatorConfig, secret: bytes) -> list[int]:
     authorities = [derive_authority(key, "mirabel etcd") for key in secret.split()]
     hosts = ["127.0.0.1", urlsplit(config.address.etcd_peer_url or "").hostname or config.host]
     key_pair = issue_certificate(authorities[0], config.id, hosts, lifetime_days=None)
-    descriptors = []
-    for content in (
+    contents = (
         b"".join(authority.certificate_pem for authority in authorities),
         key_pair.certificate_pem + key_pair.key_pem,
-    ):
-        # Not os.memfd_create, which some Python builds lack.
-        with tempfile.TemporaryFile() as file:
-            file.write(content)
-            descriptors.append(os.dup(file.fileno()))
-    return descriptors
+    )
+    return [copy_to_memory_file("etcd-tls", content) for content in contents]

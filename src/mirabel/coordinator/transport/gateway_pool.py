@@ -9,12 +9,12 @@ import os
 import socket
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
 
+from mirabel.common.memory_files import copy_to_memory_file
 from mirabel.common.processes import exit_with_parent
 from mirabel.common.structs import Message
 from mirabel.coordinator.config import TlsSettings
@@ -88,9 +88,8 @@ class GatewayPool:
         async with contextlib.AsyncExitStack() as stack:
             # A process may restart while a rotation replaces the files, so it reads copies.
             for path in (tls.ca_file, tls.certificate_file, tls.key_file) if tls else ():
-                with tempfile.TemporaryFile() as copy:
-                    copy.write(path.read_bytes())
-                    self._tls_descriptors.append(descriptor := os.dup(copy.fileno()))
+                descriptor = copy_to_memory_file("gateway-tls", path.read_bytes())
+                self._tls_descriptors.append(descriptor)
                 stack.callback(os.close, descriptor)
             # These outlive a process, so its new connections wait for its successor.
             socket_groups = [
