@@ -117,8 +117,8 @@ def test_calibration_keeps_its_turn_when_an_urgent_request_overtakes():
 
 @mark_known_issue("the plan gives the workers whole cores, although the event loop needs one too")
 def test_onset_of_a_surge_makes_no_admitted_request_late():
-    """Workers that share their cores with the refusals of a surge run at half of their speed."""
-    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0005, 0.001, 2))
+    """On two cores, two workers and a loop that refuses the surge each get two thirds of one."""
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0005, 0.002, 2))
     running, latencies_s = [], []
     for now_s in np.arange(0, 0.4, 1 / 6000).tolist():
         core.record_wake(now_s)
@@ -128,7 +128,7 @@ def test_onset_of_a_surge_makes_no_admitted_request_late():
             latencies_s += [now_s - arrival_s for arrival_s in list_requests(batch)]
         core.submit(now_s, (0,), 1, now_s, now_s + DEADLINE_S, now_s)
         while batch := core.start_batch(now_s):
-            running.append((now_s + 2 * (0.0005 + 0.001 * batch.row_count), batch))
+            running.append((now_s + 1.5 * (0.0005 + 0.002 * batch.row_count), batch))
     assert max(latencies_s) <= DEADLINE_S and not core.expired
 
 
