@@ -1,4 +1,5 @@
 import struct
+import zlib
 
 import pytest
 
@@ -7,8 +8,8 @@ from mirabel.box.encoded_images import EncodedImages
 
 def predict_decode_s(bit_depth, colour_type):
     images = EncodedImages((28, 28))
-    header = struct.pack(">IIBB7x", 1280, 720, bit_depth, colour_type)
-    images.add_file(b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR" + header)
+    header = b"IHDR" + struct.pack(">IIBB3x", 1280, 720, bit_depth, colour_type)
+    images.add_file(b"\x89PNG\r\n\x1a\n\0\0\0\r" + header + zlib.crc32(header).to_bytes(4))
     return images.decode_s
 
 
