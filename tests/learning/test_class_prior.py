@@ -65,6 +65,17 @@ def test_classes_without_a_label_get_no_gradient_and_the_others_do():
     assert actual[:, :2].all() and not actual[:, 2:].any()
 
 
+def test_first_label_of_a_masked_class_ends_the_mask():
+    model, task_indices = learning.load_small_model(), np.zeros(8, int)
+    prior, outputs = ClassPrior(model), np.full((8, 4), 0.25, np.float32)
+    prior.set_reference(encode_class_mix(model.spec.tasks[:1], [np.arange(4)]))
+    prior.count_labels(np.zeros(200, int))
+    for labels in [0 * task_indices] * 20 + [np.arange(8) // 7]:
+        errors = prior.compute_errors(model.compute_errors, outputs, labels, task_indices)
+        assert errors.any() == labels.any()
+    assert errors[-1, 1] < -0.9
+
+
 @pytest.mark.parametrize("class_count", [3, 200])
 def test_encoded_mix_has_a_bounded_size_and_keeps_the_shares(class_count):
     task, labels = TaskSpec("task", class_count), np.arange(2 * class_count) % class_count

@@ -5,8 +5,9 @@ by Bayes' rule, and the model itself keeps the mix of the gate's data. A class t
 not see gets no gradient, so labels of one class give none. See journal/bug-one-class-labels.md.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ from mirabel.learning.model.scales import ANCHOR_LABELS
 from mirabel.learning.model.spec import TaskSpec
 
 _WINDOW_LABEL_COUNT = 128  # by task: the drawn labels whose mix is used
+_REUSE_DIVISOR = 4  # a mix of `n` labels serves for `n` over this more, which saves time
 # A category with no label is masked once this fraction of the mix's deviation is not chance.
 # Adam would scale a small gradient up to a whole step.
 _MASKING_RELIABILITY_MIN = 0.5
@@ -39,6 +41,21 @@ class _Mixes(NamedTuple):
     reference: Array
 
 
+@dataclass(slots=True)
+class _Correction:
+    ratios: Array  # the box's shares over `reference`; both are as in `_Mixes`
+    reference: Array
+    coverage: float
+    is_needed: bool
+    is_one_class: bool
+    unmasked_labels: set[int] | None  # `None` if no category is masked
+    reuse_count: int  # of further labels
+
+    def can_reuse(self, labels: list[int]) -> bool:
+        is_known = self.unmasked_labels is None or self.unmasked_labels.issuperset(labels)
+        return is_known and len(labels) <= self.reuse_count
+
+
 class ClassPrior:
     """Changes nothing for a task whose mix in the gate's data is unknown."""
 
@@ -46,6 +63,7 @@ class ClassPrior:
         self._model = model
         self._mix: ClassMix = ()
         self._references: dict[int, Array] = {}  # by task: as `measure_shares`
+        self._corrections: dict[int, _Correction] = {}
         self._windows = [deque[int](maxlen=_WINDOW_LABEL_COUNT) for _ in model.spec.tasks]
         # By task: the labels since its last drift. A window may repeat each of them many times.
         self._label_counts = np.zeros(model.task_count, np.int64)
@@ -58,6 +76,7 @@ class ClassPrior:
 
     def set_reference(self, mix: ClassMix) -> None:
         if mix and mix != self._mix:
+            self._corrections.clear()
             self._mix, pairs = mix, enumerate(zip(self._model.spec.tasks, mix, strict=False))
             self._references = {i: class_mix.decode_shares(task, x) for i, (task, x) in pairs if x}
 
@@ -78,6 +97,7 @@ class ClassPrior:
     def restart_mix(self, label_counts: Array) -> None:
         """Forget the drawn labels. `label_counts` remain, by task, from after a drift's onset."""
         self._label_counts[:] = label_counts
+        self._corrections.clear()
         for window in self._windows:
             window.clear()
 
@@ -94,24 +114,49 @@ class ClassPrior:
         self, function: ErrorFunction, outputs: FloatArray, labels: Array, task_indices: Array
     ) -> FloatArray:
         """Add a batch's labels to the mix, and return `function` of the outputs under that mix."""
-        outputs, is_masked = outputs.copy(), np.zeros(len(labels), np.bool)
-        for index in self._references.keys() & set(task_indices.tolist()):
-            task, window = self._model.spec.tasks[index], self._windows[index]
-            rows = np.flatnonzero(task_indices == index)
-            drawn = np.concatenate([np.array(window, labels.dtype), labels[rows]])
-            window.extend(labels[rows].tolist())
-            label_count = min(len(drawn), max(int(self._label_counts[index]), 1))
-            own, reference = _estimate_mixes(task, drawn, label_count, self._references[index])
-            ratios = np.divide(own, reference, out=np.ones_like(own), where=reference > 0)
-            outputs[rows] = self._adjust_outputs(index, outputs[rows], ratios, reference)
-            if len(own) == np.count_nonzero(own) == 1 and ratios.min() == 0:
-                is_masked[rows] = True
-            else:
-                self._coverage_sum += len(rows) * _measure_coverage(_Mixes(own, reference))
-                self._row_count += len(rows)
+        outputs, masked_rows = outputs.copy(), []
+        rows_by_task, all_labels = defaultdict[int, list[int]](list), labels.tolist()
+        for row, index in enumerate(task_indices.tolist()):
+            rows_by_task[index].append(row)
+        for index in self._references.keys() & rows_by_task:
+            rows = rows_by_task[index]
+            correction = self._update_correction(index, [all_labels[row] for row in rows])
+            if correction.is_one_class:
+                masked_rows += rows
+                continue
+            self._coverage_sum += len(rows) * correction.coverage
+            self._row_count += len(rows)
+            if correction.is_needed:
+                arguments = (outputs.take(rows, 0), correction.ratios, correction.reference)
+                outputs[rows] = self._adjust_outputs(index, *arguments)
         errors = function(outputs, labels, task_indices)
-        errors[is_masked] = 0
+        if masked_rows:
+            errors[masked_rows] = 0
         return errors
+
+    def _update_correction(self, index: int, labels: list[int]) -> _Correction:
+        """Return the task's correction, in which no category of `labels` is masked."""
+        window, correction = self._windows[index], self._corrections.get(index)
+        if correction and correction.can_reuse(labels):
+            correction.reuse_count -= len(labels)
+            window.extend(labels)
+            return correction
+        drawn, task = [*window, *labels], self._model.spec.tasks[index]
+        window.extend(labels)
+        label_count = min(len(drawn), max(int(self._label_counts[index]), 1))
+        values = np.array(drawn, self._model.label_dtype)
+        own, reference = mixes = _estimate_mixes(task, values, label_count, self._references[index])
+        ratios = np.divide(own, reference, out=np.ones_like(own), where=reference > 0)
+        self._corrections[index] = _Correction(
+            ratios,
+            reference,
+            _measure_coverage(mixes),
+            is_needed=bool((ratios != 1).any()),
+            is_one_class=len(own) == np.count_nonzero(own) == 1 and not ratios.all(),
+            unmasked_labels=None if ratios.all() else set(drawn),
+            reuse_count=label_count // _REUSE_DIVISOR,
+        )
+        return self._corrections[index]
 
     def _adjust_outputs(self, index: int, outputs: Array, ratios: Array, reference: Array) -> Array:
         """Change and return `outputs`. `ratios` are the box's shares over those of `reference`."""
