@@ -20,8 +20,8 @@ def create_answers(share, label=3):
     [
         pytest.param(create_answers(0.65), create_answers(0.4), True, id="crowd_loses"),
         pytest.param(create_answers(1), create_answers(0.95), True, id="crowd_loses_a_little"),
-        pytest.param(create_answers(0.5), create_answers(0.8), False, id="crowd_gains"),
-        pytest.param(create_answers(1), create_answers(1), False, id="crowd_is_kept"),
+        pytest.param(create_answers(0.4), create_answers(0.7), False, id="crowd_gains"),
+        pytest.param(create_answers(1), create_answers(1), True, id="other_classes_are_unseen"),
         pytest.param(create_answers(1), MIXED, False, id="severe_drift_is_undone"),
         pytest.param(create_answers(1), create_answers(0.25), False, id="it_is_partly_undone"),
         pytest.param(create_answers(0.5), create_answers(0.95, 7), True, id="alignment_collapses"),
@@ -35,12 +35,25 @@ def test_step_must_keep_the_classes_that_dominate_its_answers(task, stable, alig
     assert may_lose_answers([task], *arrays) == expected
 
 
+@pytest.mark.parametrize("kind", ["count", "detection"])
+@pytest.mark.parametrize(("gate_share", "expected"), [(0.75, True), (0.2, True), (0.02, False)])
+def test_empty_frames_cannot_show_what_happens_to_objects(kind, gate_share, expected):
+    empty, gate = np.zeros((1, 100), int), (np.arange(100) < 100 * gate_share)[None].astype(int)
+    assert may_lose_answers([TaskSpec("task", kind=kind)], empty, empty, gate) == expected
+    assert not may_lose_answers([TaskSpec("task", kind=kind)], empty, gate, gate)
+
+
+def test_task_without_gate_labels_is_not_judged():
+    answers = create_answers(0.9)[None]
+    assert not may_lose_answers([TaskSpec("task", 10)], 0 * answers, answers, -1 + 0 * answers)
+
+
 def test_uneven_answers_of_two_classes_are_no_crowd():
     arrays = [(np.arange(64) < count)[None].astype(int) for count in (64, 44, 32)]
     assert not may_lose_answers([TaskSpec("task", 2)], *arrays)
 
 
-@pytest.mark.parametrize(("kept_count", "has_estimate"), [(32, True), (26, False), (8, True)])
+@pytest.mark.parametrize(("kept_count", "has_estimate"), [(32, False), (22, False), (8, True)])
 def test_higher_confidence_does_not_excuse_the_loss_of_a_crowd(kept_count, has_estimate):
     model, weights = anchor_version_1()
     aligner, rows = alignment.Aligner(model), np.arange(32)

@@ -16,7 +16,7 @@ import numpy as np
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
 from mirabel.learning.model.class_moments import count_aligned_layers, estimate_mix, predict_moments
-from mirabel.learning.model.detections import narrow_labels
+from mirabel.learning.model.detections import narrow_labels, select_confident_boxes
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.model.model_files import BASE_DIGEST
 from mirabel.learning.training.crowds import may_lose_answers
@@ -184,7 +184,9 @@ class Aligner:
             task_indices = np.full(len(features), index)
             probabilities = model.classify_features(weights, features, task_indices)
             labels.append(model.decide_labels(probabilities, task_indices))
-            if task.kind == "classification":
+            if task.kind == "detection":
+                labels[-1] = np.array([*map(select_confident_boxes, labels[-1])], object)
+            elif task.kind == "classification":
                 confidences.append(probabilities.max(axis=1))
             elif task.kind == "multi_label":
                 flags = probabilities[:, : task.class_count]

@@ -1,8 +1,9 @@
-"""Whether an alignment may harm cameras that see few classes. See journal/bug-crowd-alignment.md.
+"""Whether an alignment on frames of few classes may do harm. See journal/bug-crowd-alignment.md.
 
 A drift makes the stable model favour some classes, and alignment removes that bias. On frames of
-just those classes it can only lose right answers. Alike answers of the stable model prove nothing,
-since a severe drift gives them too, but answers that are still alike after the alignment do.
+just those classes it can only lose right answers, and nothing shows what it does to the others.
+Alike answers of the stable model prove nothing, since a severe drift gives them too, but answers
+that are still alike after the alignment do.
 """
 
 import math
@@ -14,13 +15,14 @@ from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.class_moments import list_indicators
 from mirabel.learning.model.spec import TaskSpec
 
-# A category belongs to a crowd if its share of the aligned answers exceeds the gate's by this.
-_SHARE_EXCESS_MIN = 0.15
-# Those categories are a crowd with this excess in all, or with the concentration below.
-_CROWD_EXCESS = 0.3
-# A concentration is their excess as a fraction of the other categories' share in the gate.
-_CROWD_CONCENTRATION, _COLLAPSE_CONCENTRATION = 0.6, 0.75
-_LOSS_MAX, _STANDARD_ERROR_COUNT = 0.01, 1.5
+# Beside its most frequent category, a task needs this fraction of the others' share in the gate,
+# if that share is at least the second value.
+_OTHERS_RATIO_MIN, _OTHERS_SHARE_MIN = 0.25, 0.1
+# A crowd is the categories whose share exceeds the gate's by the first value, and together by the
+# second.
+_SHARE_EXCESS_MIN, _CROWD_EXCESS_MIN = 0.15, 0.3
+# The margin is wide, since each batch was aligned to the mix of its own answers.
+_LOSS_MAX, _STANDARD_ERROR_COUNT = 0.01, 2.5
 
 
 def may_lose_answers(
@@ -28,29 +30,32 @@ def may_lose_answers(
 ) -> bool:
     """The arrays are `[tasks, rows]`: the answers of both models, and the gate's labels.
 
-    Return true unless every crowd keeps its answers. Also return true if the alignment makes all
-    answers alike in classes that the stable model does not favour, since it may have collapsed.
+    A detection task has its number of objects in each.
     """
-    groups = [
-        (index, before, after, gate)
-        for index, task in enumerate(tasks)
-        for before, after, gate in zip(
-            *(list_indicators([task], x[index, None]) for x in (stable, aligned, gate_labels)),
-            strict=True,
-        )
-    ]
-    collapses = {index: False for index, *_ in groups}  # by task
-    for index, before, after, gate in groups:
-        shares = gate.mean(axis=0)
-        excesses = after.mean(axis=0) - shares
-        is_crowd = excesses >= _SHARE_EXCESS_MIN
-        excess = excesses[is_crowd].sum()
-        concentration = excess / (shares[~is_crowd].sum() or 1)
-        is_favoured = is_crowd[(before.mean(axis=0) - shares).argmax()]
-        collapses[index] |= concentration > _COLLAPSE_CONCENTRATION and not is_favoured
-        if excess > _CROWD_EXCESS or concentration > _CROWD_CONCENTRATION:
-            changes = (after - before)[:, is_crowd].sum(axis=1)
-            error = math.sqrt(2 * np.count_nonzero(changes < 0))
-            if changes.sum() - _STANDARD_ERROR_COUNT * error < -_LOSS_MAX * len(changes):
-                return True
-    return all(collapses.values())
+    for task, *rows in zip(tasks, stable, aligned, gate_labels, strict=True):
+        kinds = [TaskSpec(task.name, kind="count") if task.kind == "detection" else task]
+        before, after, gate = ([*list_indicators(kinds, labels[None])] for labels in rows)
+        if _lacks_categories(after, gate) or any(map(_loses_crowd, before, after, gate)):
+            return True
+    return False
+
+
+def _lacks_categories(answers: Sequence[Array], gate: Sequence[Array]) -> bool:
+    """Each array is `[rows, categories]`, for categories that exclude each other."""
+    actual = expected = 0.0
+    for own, reference in zip(answers, gate, strict=True):
+        is_other = np.arange(own.shape[1]) != own.mean(axis=0).argmax()
+        actual += own.mean(axis=0)[is_other].sum()
+        expected += reference.mean(axis=0)[is_other].sum()
+    return bool(expected >= _OTHERS_SHARE_MIN and actual < _OTHERS_RATIO_MIN * expected)
+
+
+def _loses_crowd(before: Array, after: Array, gate: Array) -> bool:
+    """Return true unless the answers show that there is no crowd, or that it keeps its answers."""
+    excesses = after.mean(axis=0) - gate.mean(axis=0)
+    is_crowd = excesses >= _SHARE_EXCESS_MIN
+    if not gate.any() or excesses[is_crowd].sum() <= _CROWD_EXCESS_MIN:
+        return False
+    changes = (after - before)[:, is_crowd].sum(axis=1)
+    error = math.sqrt(2 * np.count_nonzero(changes < 0))
+    return bool(changes.sum() - _STANDARD_ERROR_COUNT * error < -_LOSS_MAX * len(changes))
