@@ -145,6 +145,13 @@ def test_ranges_hold_in_light_that_the_calibration_lacked(
     assert measure_error(model, weights, candidate.ranges, frames) < 0.04
 
 
+def test_stated_feature_error_covers_a_tenth_of_the_brightness():
+    model, weights = load_model(create_unnormalized_module)
+    candidate = next(model.backbone.generate_int8_candidates(weights, FRAMES))
+    night = np.rint(FRAMES[:8] / 10).astype(np.uint8)
+    assert measure_error(model, weights, candidate.ranges, night) < 1.3 * candidate.feature_error
+
+
 def test_ranges_ignore_light_in_which_the_network_diverges():
     model, weights = load_model(DivergentInFog)
     candidate = next(model.backbone.generate_int8_candidates(weights, FRAMES))

@@ -73,7 +73,7 @@ def generate_candidates(
 
 
 def _vary_lighting(inputs: FloatArray) -> list[FloatArray]:
-    """Return `inputs`, and some of them at full contrast, brighter, darker and in fog.
+    """Return `inputs`, and some of them at full contrast, brighter, at dusk, at night and in fog.
 
     The ranges stay for the life of the model, so they must hold in light that `inputs` lack.
     """
@@ -82,7 +82,7 @@ def _vary_lighting(inputs: FloatArray) -> list[FloatArray]:
     axes = tuple(range(1, rows.ndim))
     deviations = rows.std(axes, keepdims=True) + np.float32(1e-6)
     stretched = 0.5 + 0.25 * (rows - rows.mean(axes, keepdims=True)) / deviations
-    variations = (stretched, stretched + 0.3, 0.3 * rows, 0.5 + 0.3 * stretched)
+    variations = (stretched, stretched + 0.3, 0.3 * rows, 0.5 + 0.3 * stretched, 0.1 * rows)
     return [inputs, *(lowest + (highest - lowest) * values.clip(0, 1) for values in variations)]
 
 
