@@ -317,6 +317,15 @@ def test_14_bit_values_in_a_single_16_bit_image_are_an_error(shape):
     assert (decode_image(encode_16_bit_png(np.full(shape, 16_384)), (2, 2)) == 64).all()
 
 
+@pytest.mark.parametrize(("interpretation", "expected"), [(0, 64), (1, 191)])
+def test_16_bit_tiff_states_whether_zero_is_white(interpretation, expected):
+    tags = {256: 1, 257: 1, 258: 16, 262: interpretation, 273: 8, 277: 1, 279: 2}
+    content = b"II*\0" + struct.pack("<IHH", 10, 191 << 8, len(tags))
+    content += b"".join(struct.pack("<HHII", tag, 3, 1, value) for tag, value in tags.items())
+    image = open_image(content + bytes(4), formats=("TIFF",))
+    assert (decode_image(image, (2, 2)) == expected).all()
+
+
 def test_10_bit_values_in_a_16_bit_colour_tiff_are_an_error():
     """Pillow cannot write one. The bit depths are at offset 8, and the one pixel at 14."""
     tags = {256: 1, 257: 1, 258: 8, 262: 2, 273: 14, 277: 3, 279: 6}

@@ -25,6 +25,7 @@ TURNED_ORIENTATIONS = (5, 6, 7, 8)  # these swap the width and the height
 
 _16_BIT_PATTERN = re.compile(";16[BLN]")  # Pillow's raw modes, by byte order
 _XMP_ORIENTATION = re.compile(rb"""tiff:Orientation\s*(?:=\s*["']|>)\s*([0-9])""")
+_PHOTOMETRIC_INTERPRETATION_TAG = 262
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
 
 # Pillow warns of each malformed EXIF tag, and only the orientation matters here.
@@ -182,4 +183,6 @@ def _reduce_bit_depth(image: Image.Image, peak_min: int) -> Image.Image:
             f"the 16-bit image has no value above {peak}, as from a 10-bit to 14-bit camera, so it "
             "would be too dark; scale its values to 0-65535, or save it with 8 bits"
         )
+    if is_grey and getattr(image, "tag_v2", {}).get(_PHOTOMETRIC_INTERPRETATION_TAG) == 0:
+        pixels = ~pixels  # 0 is white in this TIFF; Pillow inverts only up to 8 bits
     return Image.fromarray((pixels >> 8).astype(np.uint8)) if is_grey else image
