@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from mirabel.learning.aggregation.closing import RoundCloser
-from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.exchange.updates import decode_update, replace_record
 from mirabel.learning.model.class_mix import decode_shares, encode_class_mix, measure_shares
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import TaskSpec
@@ -13,6 +13,7 @@ from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training.class_prior import ClassPrior
 from mirabel.learning.training.learner import LocalLearner
 from mirabel.scheduling.costs import ComputeCosts
+from tests.learning import test_closing
 from tests.support import detection, learning
 from tests.support.alignment import ALARM, Fleet, create_frames
 from tests.support.scales import list_examples, measure_errors
@@ -107,6 +108,20 @@ def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share)
     trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
     before, after = (measure_errors(model, item, test_data)[0] for item in (weights, trained))
     assert after <= before + 0.005
+
+
+def test_variant_that_trains_whole_takes_a_part_of_the_step_of_three_labels():
+    norms = []
+    for count in (1, 50):
+        payloads = {
+            key: replace_record(item, example_counts=(0, count, 0), variant_task_indices=(0, 1, 2))
+            for key, item in test_closing.create_updates("box", 3, variant=1).items()
+        }
+        base, model = test_closing.create_base({}), test_closing.MODEL
+        result = learning.close_round(test_closing.CLOSER, base, payloads)
+        after = model.flatten_parameters(learning.advance_version(base, result).weights[1])
+        norms.append(np.linalg.norm(after - model.flatten_parameters(base.weights[1])))
+    assert norms[0] / norms[1] == pytest.approx(3 / 16, rel=0.05)
 
 
 @pytest.mark.parametrize("label_count", [20, 400])

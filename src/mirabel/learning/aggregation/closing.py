@@ -59,6 +59,8 @@ logger = logging.getLogger(__name__)
 # Six models run on the probes, each unoptimised and on one thread, and so a few times as slowly.
 _PROBE_PASS_FRACTION = 1 / 50
 _REFIT_PASS_COUNT_MIN = 0.25  # more rows gain less than the pass that finds a variant harmless
+# Fewer labels lack classes, and no box can tell that from its own. A whole model overfits them.
+_WHOLE_STEP_LABEL_COUNT = 16
 ZERO_UPDATE_NOTES = ("no_compute", "no_change")  # such an update has a weight, but hides no other
 
 
@@ -90,6 +92,7 @@ class TargetPlan(Message, frozen=True):
     squared_norm_max: float | None = None  # as in `Weighting`
     sources: dict[str, int] = {}  # noqa: RUF012 (by box: its private variant, if not `parent`)
     frozen_tasks: tuple[int, ...] = ()  # too few boxes trained their heads for a public step
+    step_fraction: float = 1.0
 
 
 class RoundPlan(Message, frozen=True):
@@ -265,6 +268,8 @@ class RoundCloser:
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         shares_small_steps = self._policy.variants.resolve_small_steps(base.shares_small_steps)
         is_unrestricted = is_isolated or shares_small_steps
+        label_count = sum(sum(item.record.example_counts) for item in summaries.values())
+        is_whole_variant = route.entry is not None and not self._model.trains_scales
         plan.targets[variant] = TargetPlan(
             route.parent,
             coefficients,
@@ -279,6 +284,7 @@ class RoundCloser:
                 if item.record.variant != route.parent
             },
             frozen_tasks=() if is_unrestricted else list_exposed_heads(summaries, coefficients),
+            step_fraction=min(label_count / _WHOLE_STEP_LABEL_COUNT, 1) if is_whole_variant else 1,
         )
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
         for box_id, weight, note in zip(summaries, weighting.weights.tolist(), notes, strict=True):
@@ -341,6 +347,8 @@ class RoundCloser:
         model, policy = self._model, self._policy
         if target.squared_norm_max is not None:
             total = limit_step(total, target.squared_norm_max)
+        if target.step_fraction < 1:
+            total = total * np.float32(target.step_fraction)
         tolerance = policy.aggregation.gate_tolerance
         if target.entry is None and plan.has_variants:
             total = total * policy.variants.stable_step_fraction
