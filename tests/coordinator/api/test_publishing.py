@@ -376,7 +376,11 @@ async def test_manifests_are_packed_and_expire_only_if_clock_and_count_agree(rep
 
     monkeypatch.setattr("mirabel.coordinator.node.time.time", lambda: 4e9)
     await restart_and_roll_back(retention_rounds=5)
-    assert await list_rounds() == list(range(5, 14))
+    assert await list_rounds() == list(range(1, 14))  # the rounds took seconds
+
+    monkeypatch.setattr("mirabel.coordinator.protocol.head.HeadView.get_age_s", lambda _: 1e6)
+    await restart_and_roll_back(retention_rounds=5)
+    assert await list_rounds() == list(range(7, 16))
 
 
 async def test_rollback_gives_boxes_the_error_rates_of_the_current_gate_data(replica, tmp_path):

@@ -79,6 +79,7 @@ class Committer:
         keys = [
             blobs.add_blob("manifest", msgspec.json.encode(item), item.round) for item in manifests
         ]
+        catalog = replace(catalog, unpacked_s=catalog.unpacked_s + self.view.get_age_s())
         catalog = await self.history.compact_catalog(catalog, blobs, self.get_unix_time())
         catalog = replace(catalog, format=NEWEST_FORMAT, manifests=(*catalog.manifests, *keys))
         catalog_key = blobs.add_blob("catalog", msgspec.json.encode(catalog))

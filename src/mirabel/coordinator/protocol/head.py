@@ -23,7 +23,7 @@ class HeadView:
 
     def __init__(self) -> None:
         self.head: Head | None = None
-        self._deadline = 0.0
+        self._deadline = self._observed_at = 0.0
         self._changed = asyncio.Event()
         # It may move a new head's deadline before any waiter reads that.
         self.on_new_head: Callable[[], None] = lambda: None
@@ -38,6 +38,10 @@ class HeadView:
             return self.head.remaining_s
         return self._deadline - asyncio.get_running_loop().time()
 
+    def get_age_s(self) -> float:
+        """Return how long this replica has known the head, which is at most its age."""
+        return asyncio.get_running_loop().time() - self._observed_at
+
     def observe_head(self, head: Head, remaining_s: float | None = None) -> None:
         """Adopt `head` if it is newer.
 
@@ -47,7 +51,7 @@ class HeadView:
         deadline = now + (head.remaining_s if remaining_s is None else remaining_s)
         if self.head is None or head.sequence > self.head.sequence:
             self.head = head
-            self._deadline = deadline
+            self._deadline, self._observed_at = deadline, now
             self.on_new_head()
             self._changed.set()
             self._changed = asyncio.Event()

@@ -5,6 +5,7 @@ about as small as they are after one day.
 """
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator, Sequence
 from datetime import datetime
 from typing import Literal
@@ -100,18 +101,33 @@ class ManifestHistory:
             key = blobs.add_blob("history", await asyncio.to_thread(encode_history, contents))
             last_content = contents.get(packed[-1].round, b"{}")
             decided_at_s = read_decision_time_s(last_content) or now_s
-            histories.append(StoredHistory(key, packed[-1].round, len(contents), decided_at_s))
-        while histories and self._is_expired(histories, len(loose), now_s):
+            histories.append(
+                StoredHistory(
+                    key, packed[-1].round, len(contents), decided_at_s, catalog.unpacked_s
+                )
+            )
+            catalog = replace(catalog, unpacked_s=0.0)
+        while histories and self._is_expired(histories, len(loose), catalog.unpacked_s, now_s):
             del histories[0]
         return replace(catalog, manifests=loose, histories=tuple(histories))
 
     def _is_expired(
-        self, histories: Sequence[StoredHistory], loose_count: int, now_s: float
+        self, histories: Sequence[StoredHistory], loose_count: int, unpacked_s: float, now_s: float
     ) -> bool:
-        """The count of later rounds must agree, so that a wrong clock deletes nothing."""
+        """The later rounds' count and duration must agree, so a wrong clock deletes nothing."""
         later_count = loose_count + sum(item.manifest_count for item in histories[1:])
         age_s = min(now_s - histories[0].decided_at_s, later_count * self._round_period_s)
-        return age_s > self._retention_s
+        if age_s <= self._retention_s:
+            return False
+        intervals_s = itertools.starmap(self._get_interval_s, itertools.pairwise(histories))
+        return sum(intervals_s) + unpacked_s > self._retention_s
+
+    def _get_interval_s(self, previous: StoredHistory, history: StoredHistory) -> float:
+        """Without a measurement, the recorded dates still exclude today's clock."""
+        if history.interval_s is not None:
+            return history.interval_s
+        interval_s = max(history.decided_at_s - previous.decided_at_s, 0.0)
+        return min(interval_s, history.manifest_count * self._round_period_s)
 
     async def _iterate_contents(
         self, catalog: Catalog, after_round: int, since_s: float

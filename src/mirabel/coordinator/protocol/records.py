@@ -124,6 +124,9 @@ class StoredHistory(Message, frozen=True, array_like=True):
     last_round: int
     manifest_count: int
     decided_at_s: float  # the Unix time of its last round
+    # A lower bound of the time since the previous history was packed, by monotonic clocks.
+    # Releases before 0.6.0 stored none.
+    interval_s: float | None = None
 
 
 class Catalog(Message, frozen=True):
@@ -135,6 +138,7 @@ class Catalog(Message, frozen=True):
     histories: tuple[StoredHistory, ...] = ()  # the earlier manifests
     gate_data: BlobKey | None = None  # replaces each replica's `validation_file`
     known_tasks: Tasks = None  # every task and class that a version has had
+    unpacked_s: float = 0.0  # like `StoredHistory.interval_s`, since the last history was packed
 
     def list_keys(self) -> list[BlobKey]:
         """Return every blob's key once, those that the next round needs first."""
