@@ -10,6 +10,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator import main
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.rounds.closing_rule import UploadActivity
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.wire.boxes import Report
 from tests.coordinator.api.test_uploads import start_upload
@@ -92,3 +93,36 @@ async def test_upload_on_a_replica_with_cut_links_counts(tmp_path, monkeypatch, 
             writer.write(upload.payload[100:])
             assert [item.box_id for item in (await decision).updates] == ["box-a"]
             writer.close()
+
+
+async def test_cut_link_hides_no_upload_and_a_leader_without_a_majority_gives_way(
+    tmp_path, monkeypatch
+):
+    def create_node(config):
+        nodes.append(node := Node(config))
+        return node
+
+    async def cut_link(*pair):
+        states = [item.peers.states[other.config.id] for item, other in (pair, pair[::-1])]
+        for state in states:
+            state.url = f"http://127.0.0.1:{ports.reserve_port()}"
+        await wait_until_async(lambda: all(state.heartbeat is None for state in states))
+
+    nodes = []
+    monkeypatch.setattr(main, "Node", create_node)
+    with PortReservation() as ports:
+        async with run_embedded_replicas(tmp_path, 3):
+            await wait_until_async(lambda: {node.leader_id for node in nodes} - {None})
+            await wait_until_async(lambda: len({node.leader_id for node in nodes}) == 1)
+            leader, follower, third = sorted(
+                nodes, key=lambda node: node.config.id != node.leader_id
+            )
+            await cut_link(leader, follower)
+            await wait_until_async(lambda: not leader._sends_heartbeats(follower.config.id))
+            activity = UploadActivity(started_box_ids=("box-a",), idle_s=0.0)
+            follower.ingest.describe_activity = lambda _: activity
+            await wait_until_async(lambda: activity in leader.get_progress().activities)
+            assert leader.get_progress().has_every_replica
+
+            await cut_link(leader, third)
+            await wait_until_async(lambda: third.leader_id not in (None, leader.config.id))

@@ -36,8 +36,9 @@ class MetadataStore(Protocol):
     async def swap_entries(self, entries: Mapping[str, Entry]) -> int | None:
         """Like `compare_and_swap`, for all keys or none. Each entry has the expected revision."""
 
-    async def elect_leader(self, candidate_id: str) -> str | None:
+    async def elect_leader(self, candidate_id: str | None) -> str | None:
         """Take or renew leadership if possible and return the leader's id. Call it repeatedly.
 
-        The result is a hint for liveness. Safety must rest on `compare_and_swap`.
+        With `None`, the caller's candidacy lapses. The result is a hint for liveness.
+        Safety must rest on `compare_and_swap`.
         """

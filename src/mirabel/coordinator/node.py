@@ -188,7 +188,12 @@ class Node:
         round_number = self.replica.view.get_head().round
         heartbeats = self._observe_failures()
         roster, now = self.guidance.roster, asyncio.get_running_loop().time()
-        activities = [item.uploads for item in heartbeats.values()]
+        relayed = {
+            key: activity
+            for item in heartbeats.values()
+            for key, activity in item.relayed_uploads.items()
+        }
+        activities = [*(relayed | {key: item.uploads for key, item in heartbeats.items()}).values()]
         return RoundProgress(
             roster.list_expected(round_number, self.is_round_early),
             self.replica.uploads.get_uploads(round_number).keys(),
@@ -216,13 +221,9 @@ class Node:
     def _observe_failures(self) -> dict[str, Heartbeat]:
         """Return the latest heartbeat, in either direction, of each replica that takes uploads."""
         now, own_id = asyncio.get_running_loop().time(), self.config.id
-        latest = {
-            key: item
-            for key, (_, item) in self._heartbeat_requests.items()
-            if self._sends_heartbeats(key)
-        }
-        latest |= {key: item for key, item in self.collect_heartbeats().items() if item}
-        accepting = {key: item for key, item in latest.items() if accepts_uploads(item)}
+        latest = {key: self._get_latest_heartbeat(key) for key in self.peers.states}
+        latest[own_id] = self.create_heartbeat()
+        accepting = {key: item for key, item in latest.items() if item and accepts_uploads(item)}
         was_paused = now - self._observed_at > PAUSE_DURATION_MAX_S
         # No heartbeat carries this: a replica's return moves no box of a closer that had a quorum.
         if was_paused or own_id not in self._accepting_ids & accepting.keys():
@@ -336,11 +337,23 @@ class Node:
         reply, peer_id = self.create_heartbeat(), heartbeat.status.id
         if peer_id in self.peers.states:
             self._heartbeat_requests[peer_id] = (time.monotonic(), heartbeat)
+        relayed = {
+            key: item.uploads
+            for key in heartbeat.unreachable_ids
+            if (item := self._get_latest_heartbeat(key)) and accepts_uploads(item)
+        }
+        reply = replace(reply, relayed_uploads=relayed) if relayed else reply
         leader_id = self.leader_id or ""
         hears_leader = leader_id not in reply.unreachable_ids or self._sends_heartbeats(leader_id)
         if hears_leader and leader_id in heartbeat.unreachable_ids:
             reply = replace(reply, guidance=self.guidance.guidance)
         return self._attach_reports(reply, peer_id) if peer_id in reply.unreachable_ids else reply
+
+    def _get_latest_heartbeat(self, peer_id: str) -> Heartbeat | None:
+        """Return the peer's last reply, or else its last request if that is recent."""
+        if (state := self.peers.states.get(peer_id)) and state.heartbeat:
+            return state.heartbeat
+        return self._heartbeat_requests[peer_id][1] if self._sends_heartbeats(peer_id) else None
 
     def _sends_heartbeats(self, peer_id: str) -> bool:
         request_time_s, _ = self._heartbeat_requests.get(peer_id, (-math.inf, None))
@@ -391,10 +404,11 @@ class Node:
         self._uncopied_peer_ids.discard(peer_id)
 
     async def follow_leader(self) -> None:
-        """Stand for election forever."""
+        """Stand for election forever, while the heartbeats that spread a leader's work arrive."""
         while True:
+            candidate_id = None if self._find_missing_majority() else self.config.id
             try:
-                leader_id = await self.membership.store.elect_leader(self.config.id)
+                leader_id = await self.membership.store.elect_leader(candidate_id)
             except MetadataUnavailableError:
                 leader_id = None
             if leader_id != self.leader_id:
@@ -449,8 +463,8 @@ class Node:
         warnings += self.monitor.list_warnings() + self.outdated_state.warnings
         if failure := self.replica.catch_up_failures.get_lasting_failure():
             warnings += (failure,)
-        elif self.peers.states and (unproven := self.replica.archive.describe_unproven_files()):
-            warnings += (unproven,)
+        elif self.peers.states and self.replica.acceptor.ready:  # until then it is catching up
+            warnings += tuple(filter(None, [self.replica.archive.describe_unproven_files()]))
         if len(warnings) > len(self._warnings):
             logger.warning("fleet_warnings", extra={"warnings": warnings})
         self._warnings = warnings

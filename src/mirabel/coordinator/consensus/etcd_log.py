@@ -95,14 +95,14 @@ class EtcdLog:
         reply = await self.gateway.call("cluster/member/add", {"peerURLs": [peer_url]})
         return tuple(member["peerURLs"][0] for member in reply["members"])
 
-    async def elect_leader(self, candidate_id: str) -> str | None:
+    async def elect_leader(self, candidate_id: str | None) -> str | None:
         """Return the candidate whose member leads etcd, or else the longest-standing candidate.
 
         A replica is a candidate while it keeps calling this method. Following etcd's own election
         means that a crashed leader is replaced without waiting for its lease to expire. The result
         is only a hint, so it is not confirmed.
         """
-        if self._renewal is None or self._renewal.done():
+        if candidate_id and (self._renewal is None or self._renewal.done()):
             self._renewal = asyncio.create_task(self._renew_candidacy(candidate_id))
         candidates = await self.gateway.read_range(
             {"key": CANDIDATES_PREFIX, "range_end": CANDIDATES_PREFIX + b"\xff"}

@@ -97,7 +97,7 @@ class SqliteStore:
 
         return await self._execute(run_transaction)
 
-    async def elect_leader(self, candidate_id: str) -> str | None:
+    async def elect_leader(self, candidate_id: str | None) -> str | None:
         return candidate_id
 
     async def close(self) -> None:

@@ -24,4 +24,6 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     settings_checksums: bytes = b""
     cluster_id: str | None = None
     unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `batches` to these peers
+    # In a reply: the uploads of the requester's `unreachable_ids` that this replica hears.
+    relayed_uploads: dict[str, UploadActivity] = {}  # noqa: RUF012
     forwarded_batches: tuple[bytes, ...] = ()  # another replica's, which go no further
