@@ -1,0 +1,94 @@
+"""Modules and datasets that give wrong answers, and that no check refuses."""
+
+import contextlib
+
+import numpy as np
+import torch
+
+from mirabel.common.errors import InputError
+from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
+from mirabel.learning.model import scales
+from mirabel.learning.model.model import Model, load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.learning.runtime import torch_scales
+from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from tests.learning.test_hidden_control_flow import INPUTS, create_backbone
+from tests.learning.test_mask_columns import read_column
+from tests.support.known_issues import mark_known_issue
+from tests.support.scales import SCALES_POLICY, create_frames, create_spec
+
+
+class OffsetModule(torch.nn.Linear):
+    """bfloat16 has 8 significant bits, so the offset rounds most of the activations away."""
+
+    def forward(self, images):
+        return ((super().forward(images) + 300) - 300).mean((1, 2))
+
+
+def create_offset_backbone(spec):
+    return TorchBackbone(lambda: OffsetModule(5, 4), spec)
+
+
+@mark_known_issue("no probe reaches the branch that writes the closure's variable")
+def test_state_in_a_closure_does_not_change_a_later_answer():
+    def add_offset(_, inputs):
+        nonlocal offset
+        offset += bool(inputs.max() > 1e6)
+        return inputs + offset
+
+    offset = 0
+    with contextlib.suppress(InputError):  # a refusal is right too
+        backbone = create_backbone(add_offset)
+        prepared = backbone.prepare(backbone.initialize_weights(0), 1)
+        prepared.compute_features(INPUTS * 1e6)
+        np.testing.assert_allclose(prepared.compute_features(INPUTS), INPUTS)
+
+
+@mark_known_issue("only an exception or a result that is not finite ends the use of bfloat16")
+def test_pass_that_is_imprecise_in_bfloat16_runs_in_float32(monkeypatch):
+    plain, data = Model(create_spec(f"{__name__}:create_offset_backbone")), create_frames(64, 1)
+    initial_weights = plain.initialize_weights(0)
+    model, weights, _ = anchor_model(plain, initial_weights, data, SCALES_POLICY.training)
+
+    def compute_features(has_bfloat16):
+        monkeypatch.setattr(torch_scales, "has_fast_bfloat16", lambda: has_bfloat16)
+        network = model.backbone.create_scaled_network(weights, model.anchoring)
+        return network.run_forward(
+            data.inputs, weights[scales.GAIN], weights[scales.SHIFT]
+        ).features
+
+    expected = compute_features(has_bfloat16=False)
+    error = np.linalg.norm(compute_features(has_bfloat16=True) - expected)
+    assert error / np.linalg.norm(expected) < 0.05
+
+
+@mark_known_issue("the trial conversion to UINT8 clips standardised pixels, so FP32 seems better")
+def test_standardised_floats_do_not_confirm_a_datatype(tmp_path):
+    """`door` compares two pixels, which no offset or scale changes."""
+    tasks = (TaskSpec("door", 2), TaskSpec("light", 4))
+    model = load_model(ModelSpec(tasks, input_shape=(8, 8), input_datatype="UINT8"))
+    weights = {
+        name: np.eye(*tensor.shape, dtype=np.float32) if tensor.ndim == 2 else 0 * tensor
+        for name, tensor in model.initialize_weights(0).items()
+    }
+    weights["layers.0.weight"][:2, :2] = [[1, -1], [-1, 1]]
+    (tmp_path / "model").write_bytes(model.serialize_version(weights))
+    pixels = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(np.float32)
+    inputs = (pixels - pixels.mean()) / pixels.std()
+    labels = (inputs[:, 0, 1] > inputs[:, 0, 0]).astype(int)
+    np.savez(tmp_path / "data.npz", inputs=inputs, labels_door=labels, labels_ramp=labels)
+    sources = ModelSources(weights_file=tmp_path / "model", dataset=tmp_path / "data.npz")
+    message = ""
+    try:
+        read_model_inputs(sources)
+    except InputError as error:
+        message = str(error)
+    assert "does not state whether its input is UINT8" in message
+
+
+@mark_known_issue("lists of different lengths are read as sets of class names")
+def test_masks_in_words_of_different_lengths_do_not_become_class_names(tmp_path):
+    with contextlib.suppress(InputError):  # a refusal is right too
+        class_names, _ = read_column(tmp_path, "ja;nein;nein", "nein;ja", "nein;nein;ja")
+        assert "nein" not in class_names
