@@ -1,5 +1,6 @@
 """Obtains the bytes of a committed model with as little traffic as possible."""
 
+import asyncio
 import logging
 
 from mirabel.box.agent.context import AgentContext
@@ -13,6 +14,10 @@ from mirabel.wire.client import RefusedError, UnavailableError
 logger = logging.getLogger(__name__)
 
 
+class ModelWithdrawnError(Exception):
+    """A command has withdrawn the model that was being fetched."""
+
+
 class ModelDownloader:
     """Keeps partial downloads until `discard_downloads`, so a retry resumes."""
 
@@ -22,14 +27,27 @@ class ModelDownloader:
         self._planner = planner
         self._downloads: dict[str, bytearray] = {}
         self._complete_paths: set[str] = set()
-        self._target_digest = ""
+        self._target: ModelFile | None = None
+        self._timeout: asyncio.Timeout | None = None  # of the transfer in progress
         self._base_path = ""
 
     def select_target(self, target: ModelFile) -> None:
         """Discard the downloads for another target, except that of a base file."""
-        if target.digest != self._target_digest:
+        if self._target is None or target.digest != self._target.digest:
             self._discard_version_downloads()
-            self._target_digest = target.digest
+        self._target = target
+
+    def end_withdrawn_transfer(self) -> None:
+        """Call this after each new pointer. The fetch then raises `ModelWithdrawnError`."""
+        if self._timeout and not self._timeout.expired() and self._is_target_withdrawn():
+            self._timeout.reschedule(0)
+
+    def _check_target(self) -> None:
+        if self._is_target_withdrawn():
+            raise ModelWithdrawnError
+
+    def _is_target_withdrawn(self) -> bool:
+        return self._target is not None and self._planner.is_withdrawn(self._target)
 
     def has_progress(self) -> bool:
         """Return whether another target would discard the bulk of what has been downloaded."""
@@ -101,6 +119,14 @@ class ModelDownloader:
         content = self._downloads.setdefault(path, bytearray())
         if path not in self._complete_paths:
             bytes_max = context.model.file_bytes + MODEL_GROWTH_BYTES_MAX
-            await context.client.download_file(path, content, bytes_max)
+            self._check_target()
+            try:
+                async with asyncio.timeout(None) as self._timeout:
+                    await context.client.download_file(path, content, bytes_max)
+            except TimeoutError:
+                self._check_target()
+                raise
+            finally:
+                self._timeout = None
             self._complete_paths.add(path)
         return content

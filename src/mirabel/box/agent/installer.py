@@ -16,7 +16,7 @@ from collections.abc import Callable, Mapping
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
-from mirabel.box.agent.downloader import ModelDownloader
+from mirabel.box.agent.downloader import ModelDownloader, ModelWithdrawnError
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.load_failures import LoadMonitor
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
@@ -92,6 +92,7 @@ class ModelInstaller:
 
     def review_plan(self) -> None:
         """Call this after a directive. A waiting retry then starts at once."""
+        self._downloader.end_withdrawn_transfer()
         if not self._is_minimum_proven or self.planner.plan_fetch():
             self._signal.notify()
 
@@ -154,6 +155,8 @@ class ModelInstaller:
                     await self._install_models()
                     await self._repair_files()
                     break
+                except ModelWithdrawnError:
+                    logger.info("model_fetch_withdrawn")
                 except (
                     UnavailableError,
                     RefusedError,
@@ -249,6 +252,9 @@ class ModelInstaller:
         logger.info("model_fetched", extra={"version": file.version, "variant": file.variant})
         if await self._store_contents(contents) and was_stored:
             self._context.shared_state.record_repair()
+        if planner.is_withdrawn(file):  # a boot without coverage would serve the newest file
+            await self._context.disk.run(self._store.delete_models, contents.keys() - planner.files)
+            raise ModelWithdrawnError
         planner.finish_fetch(fetch)
         if stable:
             # `review_choice` would not do this for a version that is no longer the newest.
@@ -389,7 +395,10 @@ class ModelInstaller:
         elif selection != self._selected:
             await self._context.disk.run(self._store.write_selection, selection)
         self._selected = selection
-        self._announce_selection(selection)
+        served = self._context.shared_state.get_announcement()
+        is_swap = served and (served.version, served.variant) != (file.version, file.variant)
+        if not (is_swap and self.planner.is_withdrawn(file)):
+            self._announce_selection(selection)
 
     def _raise_floor(self, floor: VersionFloor, selection: Selection) -> None:
         """Write both records, so that `_announce_floor_version` can trust the selection."""

@@ -51,6 +51,7 @@ class ModelPlanner:
         self._previous_pointer: ModelPointer | None = None  # of `installed`, if that is older
         self.turn: LabelTurn | None = None  # of the open round
         self._restored_cameras: frozenset[int] = frozenset()
+        self._canary_digests: set[str] = set()  # of every canary that the box was offered
 
     def restore_stable_cameras(self, stable: ModelFile, cameras: Iterable[int]) -> None:
         """Keep an earlier agent's clean cameras until the box moves to another variant.
@@ -65,6 +66,15 @@ class ModelPlanner:
         if self.pointer is None or pointer.version >= self.pointer.version:
             self._previous_pointer, self.pointer = self._get_installed_pointer(), pointer
             self.selector.inputs.accept_reference(pointer.input_reference)
+            self._canary_digests.update(item.digest for item in pointer.variants if item.canary)
+
+    def is_withdrawn(self, file: ModelFile) -> bool:
+        """Return whether a command has replaced `file`, or has ended it as this box's canary."""
+        if (pointer := self.pointer) is None:
+            return False
+        was_canary = file.variant != STABLE and file.digest in self._canary_digests
+        is_offered = any(item.digest == file.digest for item in pointer.models.values())
+        return file.version < pointer.command_version or (was_canary and not is_offered)
 
     def _get_installed_pointer(self) -> ModelPointer | None:
         """The box chooses within its installed version until it has fetched a newer one."""
@@ -134,15 +144,13 @@ class ModelPlanner:
         return fetch.is_candidate and not (is_needed or is_stored)
 
     def is_worth_finishing(self, fetch: Fetch) -> bool:
-        """Return whether `fetch` is an earlier version of the model that the box needs now.
-
-        A publish and a rollback have no delta, and replace the model that is being downloaded.
-        """
+        """Return whether `fetch` is an earlier version of the model that the box needs now."""
         planned, file = self.plan_fetch(), fetch.file
         if planned is None or self.pointer is None or planned.is_candidate or fetch.is_candidate:
             return False
         return (
             self.minimum_version <= file.version < planned.file.version
+            and not self.is_withdrawn(file)
             and file.variant == planned.file.variant
             and file.variant in self.pointer.list_kept_variants(file.version)
             and self.pointer.models[file.variant].delta_base_digest is not None

@@ -1,0 +1,93 @@
+"""A box that has heard of a command starts to serve nothing that the command withdrew."""
+
+import asyncio
+import threading
+
+import pytest
+
+from mirabel.box.storage.models import ModelStore
+from mirabel.learning.exchange.variants import VariantPointer
+from mirabel.wire.client import CoordinatorClient, UnavailableError
+from tests.support.waiting import wait_until_async
+
+
+def add_model(fleet, seed):
+    return fleet.add_file(fleet.model.serialize(fleet.model.initialize_weights(seed)))
+
+
+def publish_bad_model(fleet, is_canary):
+    digest = add_model(fleet, 2)
+    if is_canary:
+        canary = VariantPointer(1, 2, digest, canary=True)
+        fleet.add_version(fleet.pointers[0].digest, variants=(canary,), assigned_variant=1)
+    else:
+        fleet.add_version(digest, command_version=2)
+    return digest
+
+
+async def withdraw_bad_model(box, fleet, is_canary):
+    """A later round hides the command's missing delta. Return once the box has heard of it."""
+    fields = {} if is_canary else {"command_version": 3}
+    fleet.add_version(fleet.pointers[0].digest if is_canary else add_model(fleet, 3), **fields)
+    fleet.commit_version(**fields)
+    await box.wait_for_requests("/v1/reports", 2)
+
+
+def list_announced_versions(caplog):
+    return [record.version for record in caplog.records if record.msg == "model_announced"]
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+@pytest.mark.parametrize("link", ["hung", "slow", "cut"])
+async def test_download_of_a_withdrawn_model_ends(box, fleet, monkeypatch, caplog, link, is_canary):
+    caplog.set_level("INFO")
+    await box.boot()
+    await box.wait_for_version(1)
+    has_begun, may_continue = asyncio.Event(), asyncio.Event()
+    download_file = CoordinatorClient.download_file
+
+    async def delay_download(client, path, content, bytes_max):
+        is_bad = path.endswith(digest)
+        if is_bad:
+            content[:] = fleet.files[path][:1000]
+            has_begun.set()
+        if link == "cut" and not may_continue.is_set():
+            raise UnavailableError("the link is down")
+        await (asyncio.Event() if is_bad and link == "hung" else may_continue).wait()
+        await download_file(client, path, content, bytes_max)
+
+    monkeypatch.setattr(CoordinatorClient, "download_file", delay_download)
+    digest = publish_bad_model(fleet, is_canary)
+    await wait_until_async(has_begun.is_set)
+    await withdraw_bad_model(box, fleet, is_canary)
+    may_continue.set()
+    await box.wait_for_version(4)
+    assert 2 not in list_announced_versions(caplog)
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+@pytest.mark.parametrize("method", ["write_model", "write_selection"])
+async def test_model_that_is_withdrawn_while_it_is_stored_is_not_served(
+    box, fleet, monkeypatch, caplog, method, is_canary
+):
+    caplog.set_level("INFO")
+    await box.boot()
+    await box.wait_for_version(1)
+    has_begun, may_continue, write = (
+        threading.Event(),
+        threading.Event(),
+        getattr(ModelStore, method),
+    )
+
+    def delay_write(*arguments):
+        has_begun.set()
+        may_continue.wait(20)
+        return write(*arguments)
+
+    monkeypatch.setattr(ModelStore, method, delay_write)
+    publish_bad_model(fleet, is_canary)
+    await wait_until_async(has_begun.is_set)
+    await withdraw_bad_model(box, fleet, is_canary)
+    may_continue.set()
+    await box.wait_for_version(4)
+    assert 2 not in list_announced_versions(caplog)
