@@ -9,9 +9,8 @@ for a second whole download: 4% right against 90%. After an outage it resumed th
 
 **Fix.** One predicate, `ModelPlanner.is_withdrawn`: the file is older than the last command that replaced the models, or is a canary that the box is no longer offered. Each directive ends
 the transfer of such a file. The predicate is checked again after the file is written, which deletes it, and just before the announcement.
+If the model was already announced, the agent tells the server through shared memory, and the server holds that swap.
 
 **Rejected.** Ending the download of any variant that a later version lacks. On a slow link, merges and evictions could then keep a box from finishing any.
 
-**What remains.** A model that the agent had already announced is still loaded and served, if the command is heard during that load.
-
-**Test.** `tests/box/agent/test_withdrawn_models.py`; nine of its ten cases failed before.
+**Test.** `tests/box/agent/test_withdrawn_models.py`; nine of its first ten cases failed before. `test_server_does_not_swap_to_a_model_that_was_withdrawn_during_its_load`.

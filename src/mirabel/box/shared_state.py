@@ -46,6 +46,7 @@ _DROP_CAUSES: tuple[DropCause, ...] = get_args(DropCause)
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
+_VARIANT_BITS = 8
 _VERSION_FORMAT = struct.Struct("qq16s")  # version, variant and a mask of cameras; two paths follow
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
 _LABEL_FORMAT = struct.Struct("=qq?qbb")  # the fields of `CameraExamples` that follow the inputs
@@ -194,6 +195,7 @@ class SharedState:
 
         # The agent writes these.
         self._repair_count = _allocate_counters(1)
+        self._withdrawn_model = _allocate_counters(1)  # a version and a variant, or 0
         self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
@@ -250,6 +252,17 @@ class SharedState:
         paths = os.fsencode(path) + b"\0" + os.fsencode(stable_path or "")
         self._announcement.write(_VERSION_FORMAT.pack(version, variant, mask) + paths)
         self.wake_server()
+
+    def record_withdrawal(self, version: int, variant: int, is_withdrawn: bool) -> None:
+        """Keep the server from swapping to an announced model, or let it again."""
+        key = version << _VARIANT_BITS | variant
+        if is_withdrawn or self._withdrawn_model[0] == key:
+            self._withdrawn_model[0] = key * is_withdrawn
+
+    def is_withdrawn(self, version: int, variant: int) -> bool:
+        """An earlier announcement may still be loading, and counts too."""
+        key = self._withdrawn_model[0]
+        return version < key >> _VARIANT_BITS or key == version << _VARIANT_BITS | variant
 
     def record_repair(self) -> None:
         """Have the server retry a failed load at once, since a damaged file was replaced."""

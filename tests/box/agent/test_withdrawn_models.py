@@ -91,3 +91,16 @@ async def test_model_that_is_withdrawn_while_it_is_stored_is_not_served(
     may_continue.set()
     await box.wait_for_version(4)
     assert 2 not in list_announced_versions(caplog)
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+async def test_server_is_told_that_an_announced_model_is_withdrawn(box, fleet, is_canary):
+    await box.boot()
+    publish_bad_model(fleet, is_canary)
+    await box.wait_for_version(2, variant=int(is_canary))
+    await box.wait_for_requests("/v1/reports", 2)
+    assert not box.state.is_withdrawn(2, int(is_canary))
+    await withdraw_bad_model(box, fleet, is_canary)
+    await box.wait_for_version(4)
+    assert box.state.is_withdrawn(2, int(is_canary))
+    assert not box.state.is_withdrawn(4, 0)

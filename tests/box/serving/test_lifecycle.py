@@ -105,6 +105,26 @@ def test_box_refuses_until_it_has_a_model_and_never_goes_back(tmp_path):
         server.serve_model(6)
 
 
+def test_server_does_not_swap_to_a_model_that_was_withdrawn_during_its_load(tmp_path):
+    def list_versions():
+        versions = set()
+        for _ in range(30):
+            time.sleep(0.01)
+            versions.add(server.send_request(encode_inference(IMAGE)).document["model_version"])
+        return versions
+
+    with run_server_process(tmp_path) as server:
+        server.shared_state.record_withdrawal(2, 0, True)
+        server.announce_model(2)
+        assert list_versions() == {"1"}
+        server.shared_state.record_withdrawal(2, 0, False)  # as when a box gets its tag again
+        wait_until(lambda: list_versions() == {"2"})
+        server.shared_state.record_withdrawal(3, 0, True)
+        server.announce_model(3)
+        assert list_versions() == {"2"}
+        server.serve_model(4)
+
+
 def test_server_does_not_depend_on_the_model_file_after_a_swap(tmp_path):
     with run_server_process(tmp_path) as server:
         os.truncate(tmp_path / "1.safetensors", 0)

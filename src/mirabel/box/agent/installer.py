@@ -93,6 +93,9 @@ class ModelInstaller:
     def review_plan(self) -> None:
         """Call this after a directive. A waiting retry then starts at once."""
         self._downloader.end_withdrawn_transfer()
+        if file := self._selected and self._selected.file:  # the server may still be loading it
+            is_withdrawn = self.planner.is_withdrawn(file)
+            self._context.shared_state.record_withdrawal(file.version, file.variant, is_withdrawn)
         if not self._is_minimum_proven or self.planner.plan_fetch():
             self._signal.notify()
 

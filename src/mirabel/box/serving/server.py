@@ -367,7 +367,7 @@ class _Server:
 
     def _try_swap(self, now_s: float) -> None:
         """Swap between batches, once every reply of the old version is in the kernel."""
-        if (core := self._engine.core) is None:
+        if (core := self._engine.core) is None or self._hold_withdrawn_model(now_s):
             return
         # A slow reader has `transfer_timeout_s`. Meanwhile the old version serves other clients.
         if now_s > self._swap_by_s + self._config.server.transfer_timeout_s:
@@ -391,6 +391,17 @@ class _Server:
         self._engine.swap_model()
         if self._engine.loaded and self._engine.loaded.prepared.runtime == "onnxruntime":
             self._worker.submit(release_free_memory)  # ResNet-18's load leaves 60 MB
+
+    def _hold_withdrawn_model(self, now_s: float) -> bool:
+        """Return whether a command has withdrawn the next model since it was announced."""
+        engine, new = self._engine, self._next_loaded
+        old = engine.loaded
+        if not (old and new) or (old.version, old.variant) == (new.version, new.variant):
+            return False
+        if is_withdrawn := self._shared_state.is_withdrawn(new.version, new.variant):
+            engine.next_loaded, engine.is_swap_blocked, engine.is_swap_overdue = None, False, False
+            self._swap_by_s = now_s + _SWAP_TIMEOUT_S
+        return is_withdrawn
 
     def _enforce_timeouts(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""
