@@ -52,7 +52,9 @@ def test_later_format_is_refused_rather_than_replaced(file, monkeypatch):
 
 def test_memory_of_the_disks_is_saved_with_each_write_and_survives_a_torn_one(file):
     incarnation = Incarnation(2**40, "a" * 24)
-    record = DiskRecord(incarnation, VoteMark(incarnation, Generation(2**40, "b" * 24), 2**40))
+    record = DiskRecord(
+        incarnation, VoteMark(incarnation, Generation(2**40, "b" * 24), 2**40, bytes(16))
+    )
     memory = DiskMemory(incarnation, {str(index) * 64: record for index in range(5)})
     file.memory = memory
     file.append_records([])

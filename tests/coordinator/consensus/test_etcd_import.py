@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 import json
 import zlib
+from unittest.mock import Mock
 
 import pytest
 
 from mirabel.coordinator.consensus import etcd_import
 from mirabel.coordinator.consensus.etcd_client import KeyValue
 from mirabel.coordinator.consensus.etcd_process import EtcdProcess, MemberFiles, create_gateway
-from mirabel.coordinator.consensus.messages import Cluster
+from mirabel.coordinator.consensus.incarnations import DiskRecord
+from mirabel.coordinator.consensus.messages import Cluster, Promise
 from mirabel.coordinator.consensus.peer_urls import format_peer_url
 from mirabel.coordinator.consensus.seeding import select_base
 from mirabel.coordinator.consensus.state import DamagedLogError, Generation
@@ -118,7 +120,10 @@ def test_raised_revision_in_a_key_of_0_2_0_is_outvoted(damaged_index):
         )
         for index in range(3)
     ]
-    assert select_base(states, 3).entries["key"].revision == 6
+    promises = {str(key): Promise(Mock(is_lost=False), item) for key, item in enumerate(states)}
+    assert (
+        select_base(promises, dict.fromkeys(promises, DiskRecord()), 3).entries["key"].revision == 6
+    )
 
 
 def test_log_is_found_although_progress_dir_was_added_with_the_upgrade(tmp_path):

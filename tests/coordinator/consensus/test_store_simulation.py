@@ -5,6 +5,7 @@ import functools
 
 import pytest
 
+from mirabel.coordinator.consensus.acceptor import Acceptor
 from mirabel.coordinator.consensus.messages import Join, PeerError
 from tests.support.store_simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.support.store_simulation.schedules import SCHEDULES, partition_with_a_replaced_machine
@@ -43,6 +44,12 @@ def test_two_machines_with_one_id_lose_no_confirmed_write(seed, replica_count):
 def test_replaced_machine_is_refused_although_its_successor_has_a_clone_of_its_disk(seed):
     schedule = functools.partial(partition_with_a_replaced_machine, disk_kind="cloned")
     assert run_seed(seed, 3, schedule).violations == []
+
+
+def test_fork_beside_a_lost_disk_whose_votes_nobody_remembers_waits_for_a_restore(monkeypatch):
+    monkeypatch.setattr(Acceptor, "observe_vote", lambda *_: None)
+    [violation] = run_seed(*SCHEDULES["lost disk counts for no branch"]).violations
+    assert violation.startswith("no write within") and "so restore a backup" in violation
 
 
 @pytest.mark.parametrize("catch_up_s", [0, 40])

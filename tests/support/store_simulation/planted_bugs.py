@@ -55,6 +55,7 @@ PLANTED_BUGS = {
     ],
     "seed ignores a fork": [(seeding.select_base, "if not has_fork", "if True")],
     "revisions start again": [(state.create_seed, "base.revision", "0")],
+    "lost disk counts for no branch": [(seeding.select_base, "not promise.status.is_lost", "True")],
     "damaged leader is kept": [(Supervisor.handle_request, "request.blames_leader", "False")],
     "unwritable disk blocks a seed": [(Supervisor._handle_prepare, "is_proposer or ", "True or ")],
     "superseded disk takes part": [

@@ -85,7 +85,7 @@ async def join_a_cluster_that_was_replaced(world):
     await world.wait_until_healthy()
 
 
-async def fork_with_a_longer_unconfirmed_branch(world):
+async def fork_with_a_longer_unconfirmed_branch(world, loses_disk=False):
     """Of three: etcd forgets the records that only one has, and breaks after some more writes."""
     diverged, *others = world.machines.values()
     cluster = diverged.log.cluster
@@ -102,6 +102,8 @@ async def fork_with_a_longer_unconfirmed_branch(world):
     for machine in others:
         await world._call_store(machine, writes=True)
     cluster.is_broken = True
+    if loses_disk:
+        world.lose_disk(others[0], "empty")
     await asyncio.sleep(2)
     await world.wait_until_healthy()
 
@@ -199,6 +201,11 @@ SCHEDULES = {
     "promise does not fence": (0, 3, write_between_the_promises_and_the_seed),
     "join without a confirmation": (0, 3, join_a_cluster_that_was_replaced),
     "seed ignores a fork": (0, 3, fork_with_a_longer_unconfirmed_branch),
+    "lost disk counts for no branch": (
+        0,
+        3,
+        functools.partial(fork_with_a_longer_unconfirmed_branch, loses_disk=True),
+    ),
     "damaged leader is kept": (0, 3, restart_beside_a_damaged_leader),
     "unwritable disk blocks a seed": (0, 3, restart_all_with_one_unwritable_disk),
     "superseded disk takes part": (0, 3, partition_with_a_replaced_machine),

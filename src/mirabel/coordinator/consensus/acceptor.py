@@ -68,7 +68,7 @@ class Acceptor:
             self._check_own_disk()
 
     def observe_vote(self, replica_id: str, incarnation: Incarnation, position: Position) -> None:
-        mark = VoteMark(incarnation, position.generation, position.revision)
+        mark = VoteMark(incarnation, *position)
         if mark > self.disks[replica_id].latest_vote:
             self._merge_records({replica_id: DiskRecord(incarnation, mark)})
 
@@ -196,7 +196,7 @@ class Acceptor:
         """Believe the peers before the second record, the operator and this process."""
         known, state = self.disks[self._environment.own_id], self.state
         vote, standing = known.latest_vote, (self.is_recovered, self.is_lost)
-        if state is not None and vote > (self.incarnation, state.generation, state.revision):
+        if state is not None and vote[:3] > (self.incarnation, state.generation, state.revision):
             has_successor = vote.incarnation > self.incarnation
             self.is_replaced |= has_successor and self._has_installed
             # A join can shorten the copy if etcd has forked, and that loses no confirmed write.

@@ -26,7 +26,7 @@ from mirabel.coordinator.storage.disk import evict_from_cache, read_if_intact
 FORMAT = 4
 # The format; the length and CRC-32 of the frames; the offset, length and CRC-32 of the memory.
 _HEADER = struct.Struct("<IQIHHI")
-_SLOT_OFFSETS = (512, 2560)  # they share no sector; five replicas take under 1,100 bytes
+_SLOT_OFFSETS = (512, 2560)  # they share no sector; five replicas take under 1,200 bytes
 _HEADER_BYTES = 4096  # so that an append never rewrites its page
 _FRAME_LENGTH = struct.Struct("<I")
 

@@ -19,6 +19,7 @@ class VoteMark(NamedTuple):
     incarnation: Incarnation = Incarnation()
     generation: Generation = Generation()
     revision: int = 0
+    digest: bytes = b""
 
 
 class DiskRecord(NamedTuple):

@@ -1,9 +1,12 @@
 """Whether the replicas that answer may seed a new etcd cluster, and from which copy."""
 
 import itertools
-from collections.abc import Collection, Sequence
+import operator
+import statistics
+from collections.abc import Collection, Mapping
 
-from mirabel.coordinator.consensus.messages import Status
+from mirabel.coordinator.consensus.incarnations import DiskRecords
+from mirabel.coordinator.consensus.messages import Promise, Status
 from mirabel.coordinator.consensus.state import State
 
 
@@ -13,6 +16,10 @@ class CannotSeedError(Exception):
 
 class MissingReplicasError(CannotSeedError):
     """It would be safe if every replica answered."""
+
+
+class AmbiguousForkError(CannotSeedError):
+    """Only the promised copies show this, and no poll does."""
 
 
 def check_seed_quorum(statuses: Collection[Status], replica_count: int) -> None:
@@ -36,13 +43,16 @@ def check_seed_quorum(statuses: Collection[Status], replica_count: int) -> None:
     raise CannotSeedError("no replica has any data; restore a backup or bootstrap a fleet")
 
 
-def select_base(states: Sequence[State | None], replica_count: int) -> State | None:
+def select_base(
+    promises: Mapping[str, Promise], disks: DiskRecords, replica_count: int
+) -> State | None:
     """Return the copy that has every confirmed write, given a quorum of `check_seed_quorum`.
 
     That is the longest of the latest generation. Should etcd have given two replicas different
-    records at one revision, it is the one that a majority shares, which takes every copy to tell.
+    records at one revision, it must have whatever a majority may have shared, which takes every
+    replica to tell. A lost disk may have had any branch that its latest vote does not exclude.
     """
-    copies = [state for state in states if state is not None]
+    copies = [item.state for item in promises.values() if item.state is not None]
     if not copies:
         return None
     generation = max(state.generation for state in copies)
@@ -50,16 +60,32 @@ def select_base(states: Sequence[State | None], replica_count: int) -> State | N
     has_fork = any(itertools.starmap(_have_diverged, itertools.combinations(copies, 2)))
     if not has_fork:
         return max(copies, key=lambda state: state.revision)
-    if len(states) < replica_count:
+    if len(promises) < replica_count:
         raise MissingReplicasError
 
-    def rank_copy(state: State) -> tuple[int, int]:
-        shared_revisions = sorted(
-            (_find_shared_revision(state, item) for item in copies), reverse=True
-        )
-        return [*shared_revisions, *[0] * replica_count][replica_count // 2], state.revision
+    def find_revision_max(state: State, replica_id: str) -> int:
+        """Return the last revision of `state` that the replica can have voted for."""
+        promise, vote = promises[replica_id], disks[replica_id].latest_vote
+        if not promise.status.is_lost:
+            if promise.state is None or promise.state.generation != generation:
+                return 0
+            return _find_shared_revision(state, promise.state)
+        for copy in copies:
+            is_voted = copy.get_digest(vote.revision) == vote.digest
+            if is_voted and (revision := _find_shared_revision(state, copy)) < vote.revision:
+                return revision
+        return state.revision
 
-    return max(copies, key=rank_copy)
+    confirmed_revisions = [
+        statistics.median_low(find_revision_max(state, key) for key in promises) for state in copies
+    ]
+    for base in sorted(copies, key=lambda state: state.revision, reverse=True):
+        shared_revisions = (_find_shared_revision(base, state) for state in copies)
+        if all(map(operator.ge, shared_revisions, confirmed_revisions)):
+            return base
+    raise AmbiguousForkError(
+        "the copies differ, and a lost disk may have confirmed either, so restore a backup"
+    )
 
 
 def _have_diverged(first: State, second: State) -> bool:

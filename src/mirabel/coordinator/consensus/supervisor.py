@@ -75,6 +75,7 @@ class Supervisor:
         self._seed_member_ids: frozenset[str] = frozenset()  # while that seed is starting
         self._has_unproven_member = False  # the latest came from a join, and was never healthy
         self._snapshot_failure_count = 0
+        self._fork_reason: str | None = None  # it stays the waiting reason while seeds repeat
         self._join_lock = asyncio.Lock()
 
     async def run(self) -> None:
@@ -124,7 +125,7 @@ class Supervisor:
                 vote = self.acceptor.disks.get(sender_id, DiskRecord()).latest_vote
                 return msgspec.structs.replace(
                     self._get_status(),
-                    requester_position=Position(vote.generation, vote.revision, b""),
+                    requester_position=Position(vote.generation, vote.revision, vote.digest),
                     successor_address=self._find_successor(sender_id, request.etcd_address),
                 )
             case Confirm():
@@ -389,8 +390,10 @@ class Supervisor:
             promises |= await self._call_peers(requests, Promise, timeout_s)
             promises = await self._select_lasting_promises(promises)
             seeding.check_seed_quorum([item.status for item in promises.values()], replica_count)
-            base = seeding.select_base([item.state for item in promises.values()], replica_count)
-        except seeding.CannotSeedError:
+            base = seeding.select_base(promises, self.acceptor.disks, replica_count)
+        except seeding.CannotSeedError as error:
+            if isinstance(error, seeding.AmbiguousForkError):
+                self._fork_reason = str(error)
             if self.acceptor.promise != generation:
                 return  # a later reseed has taken over
             self._install_deadline_s = -math.inf
@@ -467,7 +470,7 @@ class Supervisor:
         if self.is_loaded.is_set():
             self._install_deadline_s, self.store.has_write_succeeded = -math.inf, False
             self._join_deadline_s = _get_time_s() + self._stall_timeout_s
-            self._has_unproven_member = not message.cluster.is_new
+            self._fork_reason, self._has_unproven_member = None, not message.cluster.is_new
             if message.cluster.is_new:
                 self._seed_member_ids = frozenset(map(parse_replica_id, message.cluster.peer_urls))
             self._set_waiting_reason(JOINING_REASON)
@@ -543,6 +546,7 @@ class Supervisor:
         return addresses[-1] if address in addresses[:-1] else None
 
     def _set_waiting_reason(self, reason: str | None) -> None:
+        reason = self._fork_reason or reason
         if reason != self.waiting_reason:
             logger.info("etcd_waiting" if reason else "etcd_joined", extra={"reason": reason})
         self.waiting_reason = reason
