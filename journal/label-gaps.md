@@ -30,6 +30,7 @@ fallback for a missing file moved the position forward. Independent tests (a mod
 
 `tests/box/agent/test_label_faults.py` fails, kills or cuts the power at each file operation of the four processes, on a virtual clock.
 Its judge records the frames of each step, and takes a label as counted only if a counted update drew it. It catches six planted bugs.
+CI runs one seed for each of 44 steps; `MIRABEL_LABEL_SEED_COUNT` raises that. It passed with 8, and with 4 for a compaction's steps.
 
 ## What remains
 

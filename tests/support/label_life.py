@@ -129,11 +129,11 @@ class FaultyBox(Box):
                     raise unexpected
             self.agent_task, self.disk.is_dead = None, was_dead
 
-    async def post_labels(self, count, brightness=DAY):
+    async def post_labels(self, count, last_task_version=None):
         while self.state.get_announcement() is None:
             await self._run_agent()
         with self._run_process("server"), contextlib.suppress(OSError):
-            self.add_labels(brightness, count)
+            self.add_labels(DAY, count, last_task_version)
         await self._recover()
 
     async def run_round(self, verdict="counted", run_second=None):

@@ -202,17 +202,22 @@ class Box:
             self.state,
         )
 
-    def add_labels(self, brightness, count):
-        """The stable model errs on the frames of a drift."""
+    def add_labels(self, brightness, count, last_task_version=None):
+        """The stable model errs on the frames of a drift.
+
+        With `last_task_version`, that version has answered, and the labels are of its last task.
+        """
         if (announcement := self.state.get_announcement()) is None:
             return
-        generator, version = self.generator, announcement.version
+        generator, version = self.generator, last_task_version or announcement.version
         task_count = self.coordinators.task_counts[version]
         variant = announcement.variant * (brightness == self.brightness)
         tasks, labels = (
             generator.integers(task_count, size=count),
             generator.integers(2, size=count),
         )
+        if last_task_version:
+            tasks[:] = task_count - 1
         is_wrong = generator.random(count) < (0.1 if brightness == DAY or variant else 0.7)
         frames, columns = draw_frames(generator, brightness, count), np.ones(count, int)
         examples = Examples(frames, tasks, labels, is_wrong, version * columns, variant * columns)

@@ -17,9 +17,11 @@ from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.unused_labels import UnusedLabels, UsedLabels
 from mirabel.wire.client import UnavailableError
 from tests.support.label_life import run_faulty_box
+from tests.support.virtual_box import LARGER_MODEL, MODEL
 
 SMALL_LOG_BYTES = 1 << 14
-# By process and kind of file: the operations that `create_history` reaches.
+SEED_COUNT = int(os.environ.get("MIRABEL_LABEL_SEED_COUNT", "1"))  # for each step
+# By process and kind of file: the operations that `overflow_log` reaches.
 OPERATIONS = {
     ("supervisor", "labels"): "iterdir",
     ("supervisor", "update_header"): "open",
@@ -44,14 +46,46 @@ OPERATIONS = {
     ("agent", "update_dropped_count"): "unlink",
 }
 STEPS = [(name, x, kind) for (name, kind), text in OPERATIONS.items() for x in text.split()]
+COMPACTION_STEPS = [
+    *(("server", operation, "compacted") for operation in ("create", "fsync", "replace")),
+    *((process, "open", "compacted") for process in ("trainer", "agent")),
+    ("server", "unlink", "segment"),
+    ("server", "fsync", "labels"),
+]
 FAULTS = ("error", "kill", "kill_after", "power_cut")
 
 
-def create_history(seed, target=None, steps=None):
-    """Return rounds that count, are rejected, starve the trainer and overflow the log.
+async def overflow_log(box, generator):
+    """Run rounds that count, are rejected, starve the trainer and overflow the log."""
 
-    Every second time that the box reaches the step `target`, it meets the next of `FAULTS`.
-    """
+    async def post_labels():
+        if generator.random() < 0.9:
+            await box.post_labels(generator.choice([1, 3, 8]))
+
+    for index, verdict in enumerate(["counted", "rejected", "absent", "counted"] * 2):
+        box.has_compute = index not in (3, 4)
+        await box.run_round(verdict, post_labels)
+        if index in (0, 5):
+            await box.boot()
+
+
+async def compact_log(box, generator):
+    """Put a label of a task that a rollback has removed into each segment, until it returns."""
+    box.coordinators.replace_model(LARGER_MODEL)
+    await box.run_round()
+    version = box.coordinators.pointer.version
+    box.coordinators.replace_model(MODEL)
+    for index in range(15):
+        await box.post_labels(1, version)
+        await box.post_labels(generator.randint(9, 12))
+        await box.run_round()
+        if index == 12:
+            await box.boot()
+    box.coordinators.replace_model(LARGER_MODEL)
+
+
+def create_history(seed, target=None, steps=None, run_rounds=overflow_log):
+    """About every second time that the box reaches `target`, it meets the next of `FAULTS`."""
     generator, faults = random.Random(seed), []
 
     async def run_history(box):
@@ -67,16 +101,8 @@ def create_history(seed, target=None, steps=None):
             box.cuts_power = fault == "power_cut"
             return generator.choice(FAULTS[1:3]) if box.cuts_power else fault
 
-        async def post_labels():
-            if generator.random() < 0.9:
-                await box.post_labels(generator.choice([1, 3, 8]))
-
         box.disk.choose_fault = choose_fault
-        for index, verdict in enumerate(["counted", "rejected", "absent", "counted"] * 2):
-            box.has_compute = index not in (3, 4)
-            await box.run_round(verdict, post_labels)
-            if index in (0, 5):
-                await box.boot()
+        await run_rounds(box, generator)
         if target and not faults:
             pytest.fail(f"the history does not reach {target}")
 
@@ -90,9 +116,17 @@ def test_history_has_no_other_step(tmp_path):
     assert judge.reports
 
 
+@pytest.mark.parametrize("step", COMPACTION_STEPS, ids="-".join)
+def test_faults_in_a_compaction_lose_no_label(tmp_path, step):
+    for seed in range(SEED_COUNT):
+        (directory := tmp_path / str(seed := seed + COMPACTION_STEPS.index(step))).mkdir()
+        history = create_history(seed, step, run_rounds=compact_log)
+        run_faulty_box(directory, history, seed, 3 * SMALL_LOG_BYTES // 2)
+
+
 @pytest.mark.parametrize("step", STEPS, ids="-".join)
 def test_faults_at_a_step_lose_no_label(tmp_path, step):
-    for seed in range(int(os.environ.get("MIRABEL_LABEL_SEED_COUNT", "1"))):
+    for seed in range(SEED_COUNT):
         (directory := tmp_path / str(seed := seed + STEPS.index(step))).mkdir()
         run_faulty_box(directory, create_history(seed, step), seed, SMALL_LOG_BYTES)
 
