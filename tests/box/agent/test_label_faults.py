@@ -16,7 +16,7 @@ from mirabel.box.storage.label_segments import list_segments, pack_position, rea
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.unused_labels import UnusedLabels, UsedLabels
 from mirabel.wire.client import UnavailableError
-from tests.support.label_life import run_faulty_box
+from tests.support.label_life import LabelJudge, run_faulty_box
 from tests.support.virtual_box import LARGER_MODEL, MODEL
 
 SMALL_LOG_BYTES = 1 << 14
@@ -263,6 +263,30 @@ def test_judge_catches_a_planted_bug(tmp_path, monkeypatch, run_history):
     PLANTED_BUGS[run_history](monkeypatch)
     with pytest.raises(AssertionError, match=r"labels are lost|it counts undrawn labels"):
         run_faulty_box(tmp_path, run_history, log_bytes_max=SMALL_LOG_BYTES)
+
+
+def test_report_leaves_the_logs_queue_before_its_tombstone_is_deleted(tmp_path, monkeypatch):
+    """A kill loses the queued lines."""
+
+    def queue_line(judge, record):
+        queued.extend([] if judge._box.disk.is_dead else [(judge, record)])
+
+    def drain_queue():
+        while queued:
+            emit(*queued.pop(0))
+
+    async def run_history(box):
+        async def stop_agent(original=box.stop_agent):
+            queued.clear()
+            await original()
+
+        box.stop_agent = stop_agent
+        await kill_agent_at_a_report(box)
+
+    queued, emit = [], LabelJudge.emit
+    monkeypatch.setattr(LabelJudge, "emit", queue_line)
+    monkeypatch.setattr("mirabel.box.agent.label_drops.drain_standard_error", drain_queue)
+    assert run_faulty_box(tmp_path, run_history, log_bytes_max=SMALL_LOG_BYTES).reports
 
 
 @pytest.mark.parametrize("record_index", [0, 1, 2])

@@ -12,8 +12,9 @@ from collections.abc import Callable
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.round_machine import RoundMachine
-from mirabel.box.storage.dropped_labels import DroppedLabels
+from mirabel.box.storage.dropped_labels import DropCause, DroppedLabels
 from mirabel.box.storage.outbox import Outbox
+from mirabel.common.background_output import DRAIN_TIMEOUT_S, drain_standard_error
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.wire.client import Upload
 
@@ -39,8 +40,9 @@ class LabelDropper:
         self._dropped = DroppedLabels(
             context.config.data_dir,
             context.model.spec.input_bytes,
-            context.shared_state.record_dropped_labels,
+            self._report_labels,
         )
+        self._is_log_blocked = False
         self._audit_round = 0  # in which the next audit is due
         self._failures = FailureLog("label_log_audit")
         # The trainer may still hold labels that an earlier agent has reported.
@@ -59,6 +61,7 @@ class LabelDropper:
         """Call this after each verdict, with the update the first time that it has counted."""
         machine, disk, dropped = self._machine, self._context.disk, self._dropped
         async with self.lock:
+            self._is_log_blocked = False
             if counted is not None:
                 await disk.run(self._record_counted, counted, machine.used_labels)
             self._drop_from_jobs(await disk.run(dropped.load_tombstones, machine.used_labels))
@@ -89,10 +92,17 @@ class LabelDropper:
         if self._machine.job_used_labels != previous:
             self._on_job_change()
 
+    def _report_labels(self, cause: DropCause, label_count: int, position: int) -> None:
+        """Wait until the line has left the process. An unread log delays a review only once."""
+        self._context.shared_state.record_dropped_labels(cause, label_count, position)
+        if label_count and not self._is_log_blocked:
+            deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
+            drain_standard_error()
+            self._is_log_blocked = time.monotonic() >= deadline_s
+
     def _record_counted(self, upload: Upload, used: UsedLabels) -> None:
-        report_labels = self._context.shared_state.record_dropped_labels
-        report_labels("count", used.dropped_count, used.position)
-        report_labels("outlier", used.outlier_count, used.position)
+        self._report_labels("count", used.dropped_count, used.position)
+        self._report_labels("outlier", used.outlier_count, used.position)
         with contextlib.suppress(OSError):  # then a restart asks and reports again
             is_durable = bool(used.dropped_count or used.outlier_count)
             Outbox(self._context.config.data_dir).record_counted(upload, is_durable)
