@@ -1,0 +1,157 @@
+"""Figures and warnings that a restart, an expiry or an error makes false."""
+
+import asyncio
+import contextlib
+import json
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from mirabel.box.agent import main
+from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.coordinator.fleet.gateways import GATEWAY_REPORT_PATH
+from mirabel.coordinator.monitoring.last_reports import encode_last_reports, keep_last_reports
+from mirabel.coordinator.monitoring.monitor import FleetMonitor
+from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.protocol.history import ManifestHistory
+from mirabel.coordinator.storage.outdated_state import OutdatedState
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.wire.operator import GatewayReport
+from tests.box.agent.conftest import box, fleet  # noqa: F401
+from tests.coordinator.api.test_publishing import label_random_inputs, run_command
+from tests.coordinator.monitoring.conftest import MonitoredFleet
+from tests.coordinator.test_outdated_state import read_warnings
+from tests.support.clusters import SMALL_SPEC
+from tests.support.coordinators import run_embedded_replica
+from tests.support.known_issues import mark_known_issue
+from tests.support.learning import create_data, serve_examples
+from tests.support.virtual_box import create_box, run_phases, run_round
+from tests.support.waiting import wait_until_async
+
+
+@mark_known_issue("a box lists only the cameras that have sent a request since its boot")
+def test_dead_camera_is_still_absent_after_a_reboot(tmp_path):
+    async def record_states(virtual_box):
+        for _ in range(2):  # `front` keeps sending
+            await run_round(virtual_box)
+        report = main.Reporter.call_args.args[1](virtual_box.state.read_demand(1))
+        states.append({item.id: item.state for item in report.drift.cameras})
+
+    async def send_last_frame(virtual_box):
+        virtual_box.state.cameras.record_request("door", (0,), time.monotonic())
+
+    states = []
+    with create_box(tmp_path, 0, 1 << 20) as virtual_box:
+        reboot = type(virtual_box).boot
+        run_phases(virtual_box, send_last_frame, record_states, reboot, record_states)
+    if states[0] != {"front": "ok", "door": "absent"}:
+        pytest.fail(f"states before the reboot = {states[0]}")
+    assert states[1] == states[0]
+
+
+@mark_known_issue("a box keeps the counts of the live error only in memory")
+async def test_labels_that_a_box_had_not_reported_reach_the_live_error_after_a_reboot(box, fleet):  # noqa: F811
+    await box.boot()
+    await box.wait_for_version(1)
+    await box.stop()
+    examples = serve_examples(fleet.model, fleet.model.initialize_weights(1), create_data(5, 1), 0)
+    with contextlib.closing(LabelLogWriter(box.data_dir, 1 << 20)) as writer:
+        writer.append_record(LabelRecord(time.time(), examples))
+    for frame, label in zip(examples.inputs, examples.labels.tolist(), strict=True):
+        box.state.record_label(frame.tobytes(), 0, label, False, 1, 0)
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 3)
+    assert sum(sum(item.labelled) for item in fleet.reports[-1].earlier_counts) == 5
+
+
+@mark_known_issue("the table of gateways is only in memory")
+async def test_restarted_replica_still_lists_a_gateway_that_has_died(tmp_path):
+    async def list_gateway_ids():
+        _, body = await replica.send_request("GET", "/dashboard/data.json")
+        return [item["id"] for item in json.loads(body)["gateways"]]
+
+    async with run_embedded_replica(tmp_path, round_period_s=1.0) as replica:
+        body = msgspec.json.encode(GatewayReport("https://north", True, 1, 0, "0.5.0"))
+        await replica.send_request("POST", GATEWAY_REPORT_PATH, "north", "gateway", data=body)
+        await wait_until_async(list_gateway_ids)
+        (path := replica.config.data_dir / "last-reports").unlink(missing_ok=True)
+        await wait_until_async(path.exists)  # the replica has saved its soft state again
+        await replica.stop()
+        await replica.start()
+        assert await list_gateway_ids() == ["north"]
+
+
+@mark_known_issue("a returning replica measures a report against its own old file")
+async def test_returning_replica_does_not_take_an_old_late_request_for_a_new_one(
+    tmp_path, monkeypatch
+):
+    stopped, returned = MonitoredFleet(), MonitoredFleet()
+    stopped.send_report("box-0", 10, refused=(0, 0))
+    (tmp_path / "last-reports").write_bytes(encode_last_reports(stopped.monitor))
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 3600)
+    config = SimpleNamespace(data_dir=tmp_path, restore=None)
+    task = asyncio.create_task(keep_last_reports(returned.monitor, config))
+    await wait_until_async(lambda: bool(returned.monitor.telemetry.indices))
+    task.cancel()
+    returned.send_status()
+    returned.send_report("box-0", 3610, refused=(0, 0), fields={"late_count": 1})
+    assert returned.read_states() == {"box-0": "serving"}
+
+
+@mark_known_issue("boot ids have no order, so the last report to arrive is the newest")
+def test_delayed_report_of_an_earlier_boot_does_not_replace_the_newest():
+    replica = MonitoredFleet()
+    replica.send_status()
+    for boot_id, uptime_s, version in ((1, 500, 4), (2, 10, 5), (1, 510, 4)):
+        replica.send_report("box-0", uptime_s, version, boot_id)
+    report, _ = replica.monitor.get_last_report("box-0")
+    assert report.serving_version == 5
+
+
+@mark_known_issue("an error in the monitor ends the update of the status before its warnings")
+async def test_lasting_error_in_the_monitor_does_not_leave_old_warnings_as_current(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(FleetMonitor, "list_warnings", method := Mock(return_value=("old",)))
+    async with run_embedded_replica(tmp_path) as replica:
+        await wait_until_async(lambda: read_warnings(replica))
+        method.reset_mock()
+        method.side_effect = ValueError("injected")
+        await wait_until_async(lambda: method.call_count > 1)
+        assert await read_warnings(replica) != ("old",)
+
+
+@mark_known_issue("only the next round's manifest shows which release stored the gate's data")
+async def test_gate_data_of_0_2_0_is_reported_after_its_manifest_has_expired(tmp_path, monkeypatch):
+    def add_blob_as_0_2_0(blobs, kind, content, *arguments):
+        content = content.replace(b',"previous_gate_accuracies":null', b"")
+        return add_blob(blobs, kind, content, *arguments)
+
+    def skip_expired_manifests(history, head, after_round, *arguments):
+        return iterate_manifests(history, head, max(after_round, 2), *arguments)
+
+    async def record_warnings(state, head):
+        warnings[head.command_count] = await list_warnings(state, head)
+        return warnings[head.command_count]
+
+    add_blob, iterate_manifests = NewBlobs.add_blob, ManifestHistory.iterate_manifests
+    warnings, list_warnings = {}, OutdatedState._list_warnings
+    monkeypatch.setattr(OutdatedState, "_list_warnings", record_warnings)
+    tasks = (TaskSpec("crowding", 3, class_names=("1", "2", "3+")),)
+    spec, path = msgspec.structs.replace(SMALL_SPEC, tasks=tasks), tmp_path / "gate.npz"
+    async with run_embedded_replica(tmp_path, spec=spec) as replica:
+        model = replica.model
+        write_dataset(path, model.spec, label_random_inputs(model, model.initialize_weights(1)))
+        await run_command(replica, "gate-data", path)
+        with monkeypatch.context() as patch:
+            patch.setattr(NewBlobs, "add_blob", add_blob_as_0_2_0)
+            await run_command(replica, "rollback", 1)
+        expected = await wait_until_async(lambda: warnings.get(2))
+        monkeypatch.setattr(ManifestHistory, "iterate_manifests", skip_expired_manifests)
+        await run_command(replica, "rollback", 1)
+        await wait_until_async(lambda: 3 in warnings)
+    assert warnings[3] == expected
