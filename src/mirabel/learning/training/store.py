@@ -97,7 +97,7 @@ class ExampleStore:
     def mark_drawn(self, positions: Array) -> None:
         """Call this when a step has run on the labels at `positions`."""
         slots = np.flatnonzero(self._is_undrawn)
-        self._is_undrawn[slots[np.isin(self._positions[slots], positions, kind="sort")]] = False
+        self._is_undrawn[slots[(positions[:, None] == self._positions[slots]).any(axis=0)]] = False
 
     def count_undrawn(self) -> int:
         return int(np.count_nonzero(self._times_s[self._is_undrawn] > -np.inf))

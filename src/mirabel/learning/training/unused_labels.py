@@ -215,17 +215,19 @@ class UnusedLabels:
     ) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Count the first `label_count` labels, or their trained ones, and their wrong answers."""
         rows = self._rows[:label_count]
-        rows = rows[rows["is_trained"]] if is_trained else rows
-        return self._count_rows(rows), self._count_rows(rows[rows["is_wrong"]])
+        mask = rows["is_trained"] | (not is_trained)
+        return self._count_rows(mask), self._count_rows(mask & rows["is_wrong"])
 
     def count_arrivals(self, label_count: int) -> tuple[int, ...]:
         """Count those of the first `label_count` labels that no counted update has passed."""
         rows = self._rows[:label_count]
-        rows = rows[rows["is_trained"] | ~rows["is_outlier"]]
-        return self._count_rows(rows[rows["position"] > self.used.position])
+        mask = rows["is_trained"] | ~rows["is_outlier"]
+        return self._count_rows(mask & (rows["position"] > self.used.position))
 
-    def _count_rows(self, rows: Array) -> tuple[int, ...]:
-        return tuple(np.bincount(rows["task_index"], minlength=self._task_count).tolist())
+    def _count_rows(self, mask: Array) -> tuple[int, ...]:
+        """`mask` is of the first rows. Selecting whole rows would take several times as long."""
+        task_indices = self._rows["task_index"][: len(mask)][mask]
+        return tuple(np.bincount(task_indices, minlength=self._task_count).tolist())
 
     def _add_deferred_rows(self, rows: Array) -> None:
         rows = np.concatenate([self.deferred, rows])
