@@ -6,6 +6,7 @@ import os
 import re
 import shlex
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -181,3 +182,23 @@ def test_three_streams_and_grpc_on_a_running_cluster(tmp_path):
             assert (line["camera"], line["version"], *line["answers"]) == (name, 1, "bright")
         with triton.InferenceServerClient(box["grpc_url"]) as client:
             assert client.get_inference_statistics("bright").model_stats[0].inference_count >= 15
+
+
+def test_stream_waits_for_its_task(tmp_path, server):
+    with (
+        run_mjpeg_camera() as (url, _),
+        CameraProcess(tmp_path, "a", url, "--box", server.url, "--task", "ramp") as camera,
+    ):
+        wait_until(lambda: "unknown model 'ramp'" in camera.read_log())
+        assert "waiting for the box" in camera.read_log()
+
+
+def test_stream_waits_for_a_box_that_closes_its_tls_handshake(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener, run_mjpeg_camera() as (url, _):
+        box_url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        with CameraProcess(tmp_path, "a", url, "--box", box_url) as camera:
+            listener.settimeout(30)
+            with listener.accept()[0] as connection:
+                connection.recv(1 << 16)
+            wait_until(camera.read_log)
+            assert "waiting for the box" in camera.read_log()

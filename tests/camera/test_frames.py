@@ -9,7 +9,6 @@ from PIL import Image, ImageOps
 
 from mirabel.camera.pixels import FrameConverter
 from mirabel.camera.source import VideoSource
-from mirabel.camera.timing import STALE_AGE_S, CaptureClock, RateLimiter
 from tests.support.videos import create_picture, run_mjpeg_camera, write_video
 
 INPUT_SHAPE = (16, 24, 3)
@@ -92,36 +91,3 @@ def test_position_in_a_stream_without_timestamps_is_in_seconds():
     assert last.position_s - first.position_s == pytest.approx(
         last.captured_at_s - first.captured_at_s
     )
-
-
-@pytest.mark.parametrize("timestamp_step_s", [0.1, 0.1001, 0.0999, 0.04, 0.0])
-def test_only_a_backlog_is_stale_whatever_the_camera_clock(timestamp_step_s):
-    clock = CaptureClock(is_recording=False, opened_at_s=0.0)
-
-    def is_stale(index, now_s, has_waited):
-        return (
-            now_s - clock.add_frame(index * timestamp_step_s, 0.04, has_waited, now_s) > STALE_AGE_S
-        )
-
-    assert not any(is_stale(index, 0.1 * index, True) for index in range(10_000))
-    assert all(is_stale(index, 1003.0, index == 10_000) for index in range(10_000, 10_024))
-    for index in range(10_024, 10_032):
-        is_stale(index, max(1003.0, 0.1 * index), index > 10_030)
-    assert not any(is_stale(index, 0.1 * index, True) for index in range(10_032, 10_100))
-
-
-def test_frames_that_a_slow_opening_has_read_ahead_are_stale():
-    clock = CaptureClock(is_recording=False, opened_at_s=0.0)
-    assert [clock.add_frame(index, 1.0, False, 2.0) for index in range(3)] == [0.0, 1.0, 2.0]
-
-
-def test_slow_camera_without_timestamps_has_no_stale_frame():
-    clock = CaptureClock(is_recording=False, opened_at_s=0.0)
-    times_s = [0.0, 1.0, 2.2, 2.9, 4.0, 5.5]
-    assert [clock.add_frame(None, 0.04, True, now_s) for now_s in times_s] == pytest.approx(times_s)
-
-
-@pytest.mark.parametrize(("limit", "expected_count"), [(1, 10), (7, 70), (30, 300), (100, 300)])
-def test_rate_limit_keeps_its_rate(limit, expected_count):
-    limiter = RateLimiter(limit)
-    assert sum(limiter.accept_frame(round(index / 30, 3)) for index in range(300)) == expected_count

@@ -54,6 +54,51 @@ def write_video(path, frame_count, codec="libx264", configure=None, **conversion
     return path
 
 
+def create_numbered_frame(index):
+    """Return a frame whose 4x4 cells are the bits of `index`, over a moving texture."""
+    bits = (index >> np.arange(16) & 1).reshape(4, 4)
+    texture = np.random.default_rng(0).integers(-12, 12, (48, 64)).repeat(2, 0).repeat(2, 1)
+    grey = (60 + 130 * bits).repeat(24, 0).repeat(32, 1) + np.roll(texture, 2 * index, 1)
+    frame = av.VideoFrame.from_ndarray(grey.astype(np.uint8)[..., None].repeat(3, 2), "rgb24")
+    frame.pts = index
+    return frame
+
+
+def read_frame_number(frame):
+    """Reverse `create_numbered_frame`. Return None if a cell is neither dark nor bright."""
+    blocks = frame.to_ndarray(format="rgb24")[..., 1].reshape(4, 3, 8, 4, 4, 8).mean((2, 5))
+    bits = blocks.mean((1, 3), keepdims=True) > 125
+    if np.abs(blocks - (60 + 130 * bits)).max() > 30:
+        return None
+    return int(bits.ravel() @ (1 << np.arange(16)))
+
+
+def add_numbered_stream(container, codec, b_frame_count=0, x264_parameters=""):
+    """The stream has a keyframe every 10 frames."""
+    options = {"g": "10", "bf": str(b_frame_count), "threads": "1"}
+    if codec in ("libx264", "libx265"):
+        parameters = f"keyint=10:scenecut=0:b-adapt=0:bframes={b_frame_count}:"
+        parameters += x264_parameters if codec == "libx264" else "rc-lookahead=5:log-level=none"
+        options |= {f"{codec[3:]}-params": parameters, "tune": "zerolatency", "crf": "18"}
+    else:
+        options |= {"sc_threshold": "1000000000"} if codec.startswith("mpeg") else {}
+        options |= {"lag-in-frames": "0", "deadline": "realtime"} if "vpx" in codec else {}
+        options |= {"qmin": "2", "qmax": "32" if "vpx" in codec else "6"}
+    stream = container.add_stream(codec, FRAMES_PER_S, options)
+    stream.cctx.width, stream.cctx.height = 128, 96
+    stream.cctx.pix_fmt = "yuvj420p" if codec == "mjpeg" else "yuv420p"
+    return stream
+
+
+def write_numbered_video(path, indices, codec="libx264", muxer_options=None, **options):
+    with av.open(path, "w", container_options=muxer_options or {}) as container:
+        stream = add_numbered_stream(container, codec, **options)
+        for index in indices:
+            container.mux(stream.encode(create_numbered_frame(index)))
+        container.mux(stream.encode())
+    return path
+
+
 def generate_ticks(stop, frames_per_s=FRAMES_PER_S):
     start_s = time.monotonic()
     for index in range(_DURATION_MAX_S * frames_per_s):

@@ -19,12 +19,14 @@ from mirabel.camera.box_client import CONNECTION_ERRORS, BoxClient, describe_err
 from mirabel.camera.pixels import FrameConverter, get_upright_size
 from mirabel.camera.source import VideoSource
 from mirabel.camera.timing import RateLimiter
-from mirabel.common.errors import OperationError
+from mirabel.common.errors import InputError, OperationError
 
 # A box may use its whole deadline to fill a batch. At 150 ms this count carries 200 frames/s.
 _PENDING_COUNT_MAX = 32
 _RETRY_INTERVAL_S = 0.25
 _RECORDING_WAIT_S = 30.0  # for a box that is booting; a stream waits without limit
+_METADATA_ERRORS = (InputError, *CONNECTION_ERRORS)
+_TLS_CLOSURES = (ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError)
 
 _Line = dict[str, Any]
 
@@ -84,10 +86,14 @@ class FrameRelay:
         while True:
             try:
                 return self._box.fetch_input_shape()
-            except ssl.SSLError as error:  # systemd retries: a wrong clock also causes this
-                hint = "check --ca-file, and that the box has TLS"
-                raise OperationError(f"--box: {describe_error(error)}; {hint}") from None
-            except CONNECTION_ERRORS as error:
+            except _METADATA_ERRORS as error:
+                # The box's next version may have the task, or another input.
+                if isinstance(error, InputError) and self._source.is_recording:
+                    raise
+                # systemd retries: a wrong clock also causes this.
+                if isinstance(error, ssl.SSLError) and not isinstance(error, _TLS_CLOSURES):
+                    hint = "check --ca-file, and that the box has TLS"
+                    raise OperationError(f"--box: {describe_error(error)}; {hint}") from None
                 previous_failure, failure = failure, describe_error(error)
             if self._source.is_recording and time.monotonic() > end_s:
                 raise OperationError(f"the box is unreachable: {failure}")

@@ -1,51 +1,43 @@
-"""Read a video file at its own speed, or a stream through any number of reconnections.
+"""Read a video file at its own speed, or a stream through any number of reconnections."""
 
-A URL can hold a password in several places, so no message has any part of it. FFmpeg's errors
-quote the URL, except in `strerror`.
-"""
-
+import contextlib
 import math
-import re
-import ssl
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import av
+from av.format import Flags
 
-from mirabel.camera.timing import STALE_AGE_S, CaptureClock
+from mirabel.camera.decoding import DecodedFrame, FrameDecoder
+from mirabel.camera.opening import SourceOpener, is_snapshot
+from mirabel.camera.packets import LogRecords, PacketReader, ReceivedPacket, SourceError
+from mirabel.camera.timing import STALE_AGE_S, ArrivalClock, PlaybackClock, Timeline, TimestampClock
 from mirabel.common.backoff import generate_backoffs
-from mirabel.common.errors import InputError
-from mirabel.security.tls import create_client_context
+from mirabel.common.errors import InputError, OperationError
 
-_STREAM_SCHEMES = ("rtsp", "rtsps", "http", "https", "tcp", "udp")
-_SCHEME = re.compile(r"([a-zA-Z]+)://")
-# The default analysis reads ahead for up to 5 s, and those frames would be stale.
-_STREAM_OPTIONS = {"analyzeduration": "300000", "fpsprobesize": "0"}
 _RECONNECTION_DELAYS_S = (0.2, 2.0)
 _KEYFRAME_INTERVAL_MAX_S = 60.0
-_WAIT_MIN_S = 0.002  # a read that took longer, beyond its CPU time, has waited for the source
-_DEFAULT_FRAMES_PER_S = 25
 
 
 @dataclass(frozen=True)
 class SourceFrame:
-    picture: av.VideoFrame | None  # None if it is damaged or stale
+    picture: av.VideoFrame | None  # None if it is damaged, lost or stale
     captured_at_s: float
     position_s: float
 
 
-class _SourceError(Exception):
-    pass
-
-
-def _create_tls_options(ca_file: Path | None) -> dict[str, str]:
-    """PyAV's GnuTLS reads the system's authorities from a path that only some systems have."""
-    if ca_file:
-        create_client_context(ca_file)  # raises `InputError`; FFmpeg would ignore an invalid file
-    path = ca_file or ssl.get_default_verify_paths().cafile
-    return {"tls_verify": "1"} | ({"ca_file": str(path)} if path else {})
+@contextlib.contextmanager
+def _capture_log() -> Iterator[LogRecords]:
+    """FFmpeg reports most losses only in its log, and some only at the debug level."""
+    av.logging.set_skip_repeated(False)
+    with av.logging.Capture(local=False) as records:
+        av.logging.set_level(av.logging.DEBUG)
+        try:
+            yield records
+        finally:
+            av.logging.set_level(None)
 
 
 class VideoSource:
@@ -57,31 +49,14 @@ class VideoSource:
         ca_file: Path | None = None,
     ) -> None:
         """`report` gets a message when a stream fails in a new way, and when it recovers."""
+        self._opener = SourceOpener(location, timeout_s, ca_file)
         self._timeout_s = timeout_s
         self._report = report
-        match = _SCHEME.match(location)
-        scheme = match[1].lower() if match else "file"
-        self._is_file = self.is_recording = scheme == "file"
-        self._is_http, self._is_snapshot = scheme.startswith("http"), False
-        self._options = {} if self._is_file else dict(_STREAM_OPTIONS)
-        if scheme.startswith("rtsp"):
-            self._options["rtsp_flags"] = "prefer_tcp"
-        if scheme in ("https", "rtsps"):
-            self._options |= _create_tls_options(ca_file)
-        elif ca_file:
-            raise InputError("--source-ca-file needs an https or rtsps SOURCE")
-        if scheme in _STREAM_SCHEMES:
-            self._url = scheme + location[len(scheme) :]
-            return
-        path = location[match.end() :] if match else location
-        if not self._is_file or not Path(path).exists():
-            name = "" if re.search("[:@?]", location) else f" {location}"
-            schemes = ", ".join(_STREAM_SCHEMES)
-            raise InputError(f"SOURCE{name} is neither a file nor a URL with one of {schemes}")
-        self._url = f"file:{path}"
+        self.is_recording = self._opener.is_file
+        self._is_snapshot = self._was_live = False
 
     def generate_frames(self) -> Iterator[SourceFrame]:
-        """Yield each frame once it is due. Only a recording ends, or raises `InputError`."""
+        """Yield one item for each frame, once it is due. Only a recording ends, or raises."""
         delays, failure = generate_backoffs(*_RECONNECTION_DELAYS_S), None
         while True:
             try:
@@ -97,91 +72,132 @@ class VideoSource:
                 reason = f"no data for {self._timeout_s:g} s"
             except av.FFmpegError as error:
                 reason = error.strerror
-            except _SourceError as error:
+            except SourceError as error:
                 reason = str(error)
-            if self.is_recording:
-                raise InputError(f"cannot read SOURCE as a video: {reason}")
+            if self.is_recording:  # a restart may cure a failure of the network
+                error_type = InputError if self._opener.is_file else OperationError
+                raise error_type(f"cannot read SOURCE as a video: {reason}")
             if reason not in (None, failure):
                 self._report(f"the source has failed ({reason}); reconnecting")
             failure = reason
             time.sleep(next(delays))
 
-    def _open_container(self) -> av.container.InputContainer:
-        """FFmpeg raises EIO for a rejected certificate, and names the cause only in its log."""
-        timeout_s = None if self._is_file else self._timeout_s
-        av.logging.set_skip_repeated(False)
-        with av.logging.Capture(local=False) as records:
-            av.logging.set_level(av.logging.ERROR if "tls_verify" in self._options else None)
-            try:
-                return av.open(self._url, container_options=self._options, timeout=timeout_s)
-            except av.FFmpegError:
-                if any(name == "tls" and "certificate" in text for _, name, text in records):
-                    raise _SourceError(
-                        "its certificate is untrusted, expired or for another host; "
-                        "check --source-ca-file"
-                    ) from None
-                raise
-            finally:
-                av.logging.set_level(None)
-
     def _read_connection(self) -> Iterator[SourceFrame]:
         opened_at_s = time.monotonic()
-        with self._open_container() as container:
+        with _capture_log() as records:
+            container = self._opener.open_container(records)
             if (stream := container.streams.best("video")) is None or not stream.cctx:
-                raise _SourceError("it has no video stream that can be decoded")
-            self._is_snapshot = container.format.name.endswith(("_pipe", "image2"))
-            if self._is_http and container.duration and not self._is_snapshot:
-                self.is_recording = True
-            if stream.cctx.name == "mjpeg":  # it would return a truncated frame as an intact one
-                stream.cctx.options = {"err_detect": "explode"}
-            clock, stale_since_s = CaptureClock(self.is_recording, opened_at_s), math.inf
-            for picture, has_waited in self._decode_stream(container, stream):
-                now_s = time.monotonic()
-                if picture is None:
-                    yield SourceFrame(None, now_s, clock.position_s)
-                    continue
-                rate = stream.cctx.framerate or _DEFAULT_FRAMES_PER_S
-                captured_at_s = clock.add_frame(picture.time, float(1 / rate), has_waited, now_s)
-                if is_fresh := now_s - captured_at_s <= STALE_AGE_S:
-                    time.sleep(max(0.0, captured_at_s - now_s))
-                    stale_since_s = math.inf
-                elif now_s - (stale_since_s := min(stale_since_s, now_s)) > self._timeout_s:
-                    if not self.is_recording:
-                        raise _SourceError("decoding is slower than the stream")
-                    clock.restart(now_s)
-                # A stream's timestamps may be FFmpeg's invention.
-                position_s = clock.position_s if self.is_recording else captured_at_s - opened_at_s
-                yield SourceFrame(picture if is_fresh else None, captured_at_s, position_s)
-
-    def _decode_stream(
-        self, container: av.container.InputContainer, stream: av.VideoStream
-    ) -> Iterator[tuple[av.VideoFrame | None, bool]]:
-        """Yield each picture, or None if it is damaged, and whether its read has waited."""
-        has_picture, is_intact, packets = False, True, container.demux()
-        read_at_s = decoded_at_s = time.monotonic()
-        waited_s = 0.0
-        while True:
-            idle_s = time.monotonic() - time.thread_time()
-            if (packet := next(packets, None)) is None:
-                break
-            now_s = time.monotonic()
-            waited_s += now_s - time.thread_time() - idle_s
-            if packet.stream is stream:
+                container.close()
+                raise SourceError("it has no video stream that can be decoded")
+            self._is_snapshot = is_snapshot(container)
+            is_live = not self._opener.is_recording(container, stream)
+            # A server may play a recording in place of a camera that is down.
+            self._was_live |= is_live
+            self.is_recording = not self._was_live
+            name, flags = container.format.name, Flags(container.format.flags)
+            has_timestamps = not (Flags.no_timestamps in flags or self._is_snapshot)
+            timeline = Timeline(has_timestamps, not is_live and Flags.ts_discont not in flags)
+            decoder = FrameDecoder(stream, timeline, records)
+            is_segmented = is_live and name in ("hls", "dash")
+            timer = _FrameTimer(is_live, has_timestamps, is_segmented, opened_at_s, self._timeout_s)
+            reader = PacketReader(container, stream, records, is_live, self._opener.timeout_s)
+            with contextlib.closing(reader):
+                if is_live and has_timestamps:
+                    reader.wait_for_burst()
                 try:
-                    pictures = stream.decode(packet)
-                except av.FFmpegError:
-                    pictures = [None]
-                for picture in pictures:
-                    # Damage spreads to the pictures that are predicted from it.
-                    is_valid = picture is not None and not picture.is_corrupt
-                    is_intact = is_valid and (is_intact or picture.key_frame)
-                    yield picture if is_intact else None, waited_s > _WAIT_MIN_S
-                read_at_s, waited_s = time.monotonic(), 0.0
-                if pictures and is_intact:
-                    has_picture, decoded_at_s = True, read_at_s
-            elif now_s - read_at_s > self._timeout_s and not self.is_recording:
-                raise _SourceError(f"no video for {self._timeout_s:g} s")  # but audio, for example
-            if now_s - decoded_at_s > _KEYFRAME_INTERVAL_MAX_S:
-                break
-        if not has_picture:
-            raise _SourceError("no frame can be decoded")
+                    yield from self._decode_packets(reader, decoder, timer, is_live)
+                except (av.FFmpegError, SourceError):
+                    yield from map(timer.wait_for_frame, decoder.drop_remaining_frames())
+                    raise
+
+    def _decode_packets(
+        self, reader: PacketReader, decoder: FrameDecoder, timer: "_FrameTimer", is_live: bool
+    ) -> Iterator[SourceFrame]:
+        intact_at_s, decoded_at_s, has_intact_picture = time.monotonic(), math.inf, False
+        for received in reader.generate_packets():
+            timer.add_packet(received, reader.estimate_earliest_arrival(received))
+            picture_count = decoder.picture_count
+            for frame in decoder.decode_packet(received.packet, received.has_loss):
+                yield timer.wait_for_frame(frame)
+                if frame.picture is not None:
+                    intact_at_s, has_intact_picture = time.monotonic(), True
+            now_s = time.monotonic()
+            if has_intact_picture and decoder.picture_count > picture_count:
+                decoded_at_s = now_s
+            # With no picture at all, the camera may have restarted with another codec.
+            if is_live and (
+                now_s - intact_at_s > _KEYFRAME_INTERVAL_MAX_S
+                or now_s - decoded_at_s > self._timeout_s
+            ):
+                raise SourceError("no frame can be decoded")
+        for frame in decoder.flush():
+            yield timer.wait_for_frame(frame)
+            has_intact_picture |= frame.picture is not None
+        if not has_intact_picture:
+            raise SourceError("no frame can be decoded")
+
+
+class _FrameTimer:
+    """Gives one connection's frames their times, and drops those that are stale."""
+
+    def __init__(
+        self,
+        is_live: bool,
+        has_timestamps: bool,
+        is_segmented: bool,
+        opened_at_s: float,
+        timeout_s: float,
+    ) -> None:
+        self._is_live, self._has_timestamps = is_live, has_timestamps
+        self._is_paced = is_segmented or not is_live
+        # A segment is published once its last frame exists, and then takes its duration to play.
+        self._age_max_s = STALE_AGE_S + (2 * timeout_s if is_segmented else 0.0)
+        self._opened_at_s = self._arrived_at_s = self._source_time_s = opened_at_s
+        self._timeout_s = timeout_s
+        self._timestamp_clock, self._playback_clock = TimestampClock(), PlaybackClock()
+        self._arrival_clock = ArrivalClock()
+        self._origin_s = opened_at_s  # the capture time of position 0, by the last intact frame
+        self._stale_since_s = math.inf
+
+    def add_packet(self, received: ReceivedPacket, earliest_arrival_s: float) -> None:
+        self._arrived_at_s = received.arrived_at_s
+        if self._has_timestamps:
+            self._source_time_s = earliest_arrival_s
+        elif not received.is_read_ahead:
+            self._source_time_s = self._arrival_clock.add_frame(received.arrived_at_s)
+
+    def wait_for_frame(self, frame: DecodedFrame) -> SourceFrame:
+        now_s, picture = time.monotonic(), frame.picture
+        if picture is None:
+            captured_at_s = self._origin_s + frame.position_s
+            captured_at_s = min(captured_at_s, now_s) if self._is_live else captured_at_s
+        else:
+            captured_at_s = self._wait_until_due(frame, now_s)
+            self._origin_s = captured_at_s - frame.position_s
+            picture = picture if self._check_freshness(captured_at_s) else None
+        if not self._is_live:
+            return SourceFrame(picture, captured_at_s, frame.position_s)
+        return SourceFrame(picture, captured_at_s, max(0.0, captured_at_s - self._opened_at_s))
+
+    def _wait_until_due(self, frame: DecodedFrame, now_s: float) -> float:
+        """Return the capture time, which for a recording is the time at which it is due."""
+        if frame.is_discontinuous:
+            self._timestamp_clock, self._playback_clock = TimestampClock(), PlaybackClock()
+        if self._is_paced:
+            due_at_s = self._playback_clock.add_frame(frame.position_s, self._arrived_at_s, now_s)
+            time.sleep(max(0.0, due_at_s - now_s))
+            if not self._is_live:
+                return due_at_s
+        if not self._has_timestamps:
+            return self._source_time_s
+        return self._timestamp_clock.add_frame(frame.position_s, self._source_time_s)
+
+    def _check_freshness(self, captured_at_s: float) -> bool:
+        now_s = time.monotonic()
+        is_fresh = now_s - captured_at_s <= self._age_max_s
+        self._stale_since_s = math.inf if is_fresh else min(self._stale_since_s, now_s)
+        if now_s - self._stale_since_s > self._timeout_s:
+            if self._is_live:
+                raise SourceError("the link or the decoder is slower than the stream")
+            self._playback_clock = PlaybackClock()
+        return is_fresh

@@ -1,56 +1,125 @@
 """Decide when each frame was captured, and which frames a rate limit keeps. No clock is read."""
 
 import math
+from collections import deque
+from statistics import fmean
 
 STALE_AGE_S = 0.5
-_GAP_MAX_S = 60.0  # a larger step of the timestamps, or a negative one, is a discontinuity
+GAP_MAX_S = 60.0  # a larger step of the timestamps is a discontinuity
+_BACKWARD_STEP_MAX_S = 1.0  # a smaller step back may be jitter, which says nothing about the delay
 _ROUNDING_S = 0.001  # of a container's timestamps
+_INTERVAL_SAMPLE_COUNT = 50
+_CLOCK_DRIFT_MAX = 0.002  # the fraction by which a camera's clock may run slow
+_CATCH_UP_WINDOW_S = 1.0
+_CATCH_UP_RATE_MIN = 0.05  # seconds of backlog a second
 
 
-class CaptureClock:
-    """Maps a source's timestamps to monotonic time.
+class Timeline:
+    """Maps timestamps, which may be missing or restart, to seconds from the first frame."""
 
-    A camera's clock has its own origin and rate, and MJPEG has none. So a frame is as old as it is
-    late against the last frame that was known to be fresh.
+    def __init__(self, has_timestamps: bool, keeps_gaps: bool) -> None:
+        """With `keeps_gaps`, a step of over `GAP_MAX_S` counts in `position_s`."""
+        self.position_s = 0.0  # of the last frame
+        self._has_timestamps = has_timestamps
+        self._keeps_gaps = keeps_gaps
+        self._has_frame = False
+        # The last timestamp, its position, and the count of frames that have followed it.
+        self._timestamp_s: float | None = None
+        self._timestamp_position_s = 0.0
+        self._untimed_count = 0
+        self._steps_s: deque[float] = deque(maxlen=_INTERVAL_SAMPLE_COUNT)  # between neighbours
+        self._interval_s = math.inf
+
+    def add_frame(self, timestamp_s: float | None, nominal_interval_s: float) -> bool:
+        """Advance `position_s`, and return whether the timestamps have restarted."""
+        self._interval_s = fmean(self._steps_s) if self._steps_s else nominal_interval_s
+        self.position_s += self._interval_s if self._has_frame else 0.0
+        self._has_frame = True
+        if timestamp_s is None or timestamp_s == self._timestamp_s:
+            self._untimed_count += 1
+            return False
+        step_s = 0.0 if self._timestamp_s is None else timestamp_s - self._timestamp_s
+        if 0.0 < step_s <= (math.inf if self._keeps_gaps else GAP_MAX_S):
+            self.position_s = self._timestamp_position_s + step_s
+            if not self._untimed_count and step_s <= GAP_MAX_S:
+                self._steps_s.append(step_s)
+        self._timestamp_s, self._timestamp_position_s = timestamp_s, self.position_s
+        self._untimed_count = 0
+        return not -_BACKWARD_STEP_MAX_S <= step_s <= GAP_MAX_S
+
+    def count_missing_frames(self, timestamp_s: float | None, default_count: int) -> int:
+        """Return how many frames fit, at the recent rate, between the last and `timestamp_s`."""
+        if not self._has_timestamps or timestamp_s is None or self._timestamp_s is None:
+            return default_count
+        if not 0.0 < (step_s := timestamp_s - self._timestamp_s) <= GAP_MAX_S:
+            return default_count
+        return max(0, round(step_s / self._interval_s) - 1 - self._untimed_count)
+
+
+class TimestampClock:
+    """Gives the capture times of a stream that has timestamps.
+
+    A camera's clock has its own origin, so the frame with the least delay counts as having none.
     """
 
-    def __init__(self, is_recording: bool, opened_at_s: float) -> None:
-        """A stream's first frame can be as old as `opened_at_s`, since the opening reads ahead."""
-        self.position_s = 0.0  # of the last frame, from the first
-        self._is_recording = is_recording
-        self._origin_s = opened_at_s
-        self._has_frame = False
-        self._timestamp_s: float | None = None
-        self._has_waited_in_backlog = False
-        # The lag that each frame adds, if the timestamps run too slowly.
-        self._usual_lag_s = 0.0 if is_recording else math.inf
+    def __init__(self) -> None:
+        self._origin_s = math.inf
+        self._position_s = 0.0
 
-    def add_frame(
-        self, timestamp_s: float | None, interval_s: float, has_waited: bool, now_s: float
-    ) -> float:
-        """Return the capture time, which for a recording may be in the future.
+    def add_frame(self, position_s: float, arrived_at_s: float) -> float:
+        drift_s = _CLOCK_DRIFT_MAX * (position_s - self._position_s)
+        self._origin_s = min(self._origin_s + drift_s, arrived_at_s - position_s)
+        self._position_s = position_s
+        return self._origin_s + position_s
 
-        `interval_s` is the nominal time between frames, for those without a usable timestamp.
-        """
-        step_s = (timestamp_s or 0.0) - (self._timestamp_s or 0.0)
-        if self._has_frame:
-            self.position_s += step_s if 0.0 < step_s <= _GAP_MAX_S else interval_s
-        elif self._is_recording:
-            self._origin_s = now_s
-        self._timestamp_s, self._has_frame = timestamp_s, True
-        lag_s = now_s - self._origin_s - self.position_s
-        is_usual = lag_s <= STALE_AGE_S + 2 * self._usual_lag_s
-        is_fresh = lag_s < 0.0 or (has_waited and (is_usual or self._has_waited_in_backlog))
-        if is_fresh and not (self._is_recording and lag_s <= STALE_AGE_S):
-            self._usual_lag_s = max(lag_s, 0.0) if self.position_s else math.inf
-            self.restart(now_s)
-        # One long wait may be a stall, which a backlog follows. A second shows that there is none.
-        self._has_waited_in_backlog = has_waited and not is_usual
-        return self._origin_s + self.position_s
 
-    def restart(self, now_s: float) -> None:
-        """Take the last frame as captured at `now_s`."""
-        self._origin_s = now_s - self.position_s
+class ArrivalClock:
+    """Gives the capture times of a stream that has no timestamps, such as MJPEG over HTTP.
+
+    A frame is captured when it arrives. After a stall, frames are a backlog at the earlier frame
+    rate, for as long as they arrive faster than that rate.
+    """
+
+    def __init__(self) -> None:
+        self._arrivals_s: deque[float] = deque(maxlen=_INTERVAL_SAMPLE_COUNT)  # with no backlog
+        self._interval_s = math.inf
+        self._arrived_at_s = self._captured_at_s = math.inf
+        self._checkpoint: tuple[float, float] | None = None  # an arrival in a backlog, and its lag
+
+    def add_frame(self, arrived_at_s: float) -> float:
+        lag_s = arrived_at_s - self._captured_at_s - self._interval_s
+        if arrived_at_s - self._arrived_at_s > STALE_AGE_S + 2 * self._interval_s:
+            self._checkpoint = arrived_at_s, lag_s
+            self._arrivals_s.clear()
+        elif lag_s <= 0.0:
+            self._checkpoint = None
+        elif self._checkpoint:
+            elapsed_s, gain_s = arrived_at_s - self._checkpoint[0], self._checkpoint[1] - lag_s
+            if elapsed_s >= _CATCH_UP_WINDOW_S:
+                is_catching_up = gain_s >= _CATCH_UP_RATE_MIN * elapsed_s
+                self._checkpoint = (arrived_at_s, lag_s) if is_catching_up else None
+        self._arrived_at_s = arrived_at_s
+        self._captured_at_s = arrived_at_s - lag_s if self._checkpoint else arrived_at_s
+        if not self._checkpoint:
+            self._arrivals_s.append(arrived_at_s)
+            if (span_s := arrived_at_s - self._arrivals_s[0]) >= STALE_AGE_S or (
+                len(self._arrivals_s) == _INTERVAL_SAMPLE_COUNT
+            ):
+                self._interval_s = span_s / (len(self._arrivals_s) - 1)
+        return self._captured_at_s
+
+
+class PlaybackClock:
+    """Gives the times at which frames are due, to play a video at its own speed."""
+
+    def __init__(self) -> None:
+        self._origin_s = -math.inf
+
+    def add_frame(self, position_s: float, arrived_at_s: float, now_s: float) -> float:
+        """The playback pauses for a frame that the source delivers late."""
+        if arrived_at_s - self._origin_s - position_s > STALE_AGE_S:
+            self._origin_s = now_s - position_s
+        return self._origin_s + position_s
 
 
 class RateLimiter:
