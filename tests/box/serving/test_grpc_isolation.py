@@ -5,10 +5,13 @@ import socket
 import time
 from collections import defaultdict
 
+import hpack
+import psutil
 import pytest
 from h2 import events
 from h2.connection import H2Connection
 from h2.settings import SettingCodes
+from hyperframe.frame import HeadersFrame, RstStreamFrame
 from tritonclient.grpc import service_pb2
 
 from mirabel.box.serving.grpc import streams
@@ -185,6 +188,23 @@ def test_idle_streams_of_all_connections_give_way_to_new_ones(tmp_path, monkeypa
         statuses = [leaking.headers[stream_id].get(b"grpc-status") for stream_id in leaked]
         assert statuses == [b"14"] * 3 + [None] * 3
         assert leaking.is_answered(leaked[-1])
+
+
+def test_connection_keeps_no_memory_of_its_former_streams(server):
+    def reset_streams():
+        client, encoder = StreamClient(server), hpack.Encoder()
+        frames = [
+            HeadersFrame(i, encoder.encode(headers), flags=["END_HEADERS"]) for i in stream_ids
+        ]
+        frames += map(RstStreamFrame, stream_ids)
+        client.socket.sendall(b"".join(frame.serialize() for frame in frames))
+        client.synchronize()
+        return psutil.Process(server.pid).memory_info().rss
+
+    headers = {":method": "POST", ":path": f"{SERVICE}/ModelStreamInfer"}
+    stream_ids = range(1, 6000, 2)
+    sizes = [reset_streams() for _ in range(12)]
+    assert sizes[-1] - sizes[1] < 1 << 20
 
 
 def test_unread_errors_do_not_delay_a_swap(tmp_path):

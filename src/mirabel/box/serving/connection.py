@@ -261,6 +261,8 @@ class Connection:
         for index in range(self.flushed_count, self.flushed_count + reply_count):
             if on_sent := self._sent_callbacks.pop(index, None):
                 on_sent(now_s)
+        if not self._sent_callbacks:
+            self._sent_callbacks.clear()  # frees the table, which a long pipeline has grown
 
     def refuse(self, error: HttpError) -> None:
         """Answer with `error` after the pending replies, and end the connection."""

@@ -23,6 +23,7 @@ _PREFACE_START = http2.PREFACE[:4]
 _METHODS = {f"/inference.GRPCInferenceService/{name}".encode(): name for name in ROUTES}
 _CONTENT_TYPE = re.compile(rb"application/grpc($|[+;])", re.IGNORECASE)
 _TIME_SLICE_S = 0.0005
+_UNCOMPACTED_STREAM_COUNT = 16
 _LIMIT_ERROR = HttpError(503, f"refused: connections (the limit is {STREAM_COUNT_MAX} streams)")
 
 
@@ -77,6 +78,7 @@ class GrpcConnection(Connection):
         self._streams: dict[int, Stream] = {}
         self.blocked_streams: dict[Stream, float] = {}  # since when, the oldest first
         self._receiving_streams: dict[Stream, float] = {}  # since when, the oldest first
+        self._peak_stream_count = 0  # since the tables were last compacted
         self._unparsed_stream: Stream | None = None  # its input may hold a complete message
         self._stream_input_bytes = 0
         self._error_code: int | None = http2.NO_ERROR  # None once GOAWAY has named it
@@ -146,10 +148,13 @@ class GrpcConnection(Connection):
         super().close()
 
     def remove_stream(self, stream: Stream) -> None:
+        self._peak_stream_count = max(self._peak_stream_count, len(self._streams))
         self._streams.pop(stream.id, None)
         self._stream_table.pop(stream, None)
         self.session.remove_stream(stream.id)
         self._discard_stream_input(stream)
+        if self._peak_stream_count > 4 * len(self._streams) + _UNCOMPACTED_STREAM_COUNT:
+            self._compact_tables()
 
     def open_stream(self, stream_id: int, headers: http2.Headers) -> None:
         stream = Stream(self._pool, self, stream_id, _METHODS.get(headers.path, ""))
@@ -236,6 +241,13 @@ class GrpcConnection(Connection):
         arrival_s = self._arrivals_s[not (self._reader.buffer or stream.input)]
         Call(self._pool, self._engine, stream, arrival_s).start(*message)
         return True
+
+    def _compact_tables(self) -> None:
+        """A `dict` keeps the memory of its largest size, which no total limit would count."""
+        self._streams, self._peak_stream_count = dict(self._streams), 0
+        self._receiving_streams = dict(self._receiving_streams)
+        self.blocked_streams = dict(self.blocked_streams)
+        self.session.compact_streams()
 
     def _end_incomplete_call(self, stream: Stream, error: HttpError) -> None:
         self._end_input(stream, error)

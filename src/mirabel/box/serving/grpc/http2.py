@@ -115,6 +115,10 @@ class Session:
         """Ignore its further frames."""
         self._streams.pop(stream_id, None)
 
+    def compact_streams(self) -> None:
+        """Free the memory of the removed streams' entries."""
+        self._streams = dict(self._streams)
+
     def send_goaway(self, error_code: int) -> None:
         self._send_frame(_GOAWAY, 0, 0, self._last_stream_id.to_bytes(4) + error_code.to_bytes(4))
 
