@@ -350,6 +350,18 @@ def test_box_that_gets_no_verdict_learns_again(tmp_path, cause, has_heard):
     assert ("verdict_query_failed" in judge.events) == (cause == "no_manifest")
 
 
+def test_running_trainer_reads_the_labels_of_an_undone_round_again(tmp_path):
+    async def run_history(box):
+        await count_labels(box)
+        box.coordinators.verdicts.clear()  # as after a restore
+        box.judge.counted.clear()
+        await box.stop_agent()
+        await box.restart_agent()
+        await box.post_labels(5)
+
+    assert len(run_faulty_box(tmp_path, run_history).counted) == 17
+
+
 def test_long_outage_does_not_end_the_wait_for_a_verdict(tmp_path):
     async def run_history(box):
         await box.post_labels(12)

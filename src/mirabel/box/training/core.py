@@ -76,7 +76,8 @@ class TrainerCore:
     def accept_job(self, job: TrainingJob | None) -> bool:
         """Return true if the learner is new, and needs the label log from its start.
 
-        That happens at the first job, and when a published model changes the tasks or classes.
+        That happens at the first job, when a published model changes the tasks or classes, and
+        when used labels become unused.
         """
         previous_learner, self.job = self._learner, None
         if job is None:
@@ -209,7 +210,9 @@ class TrainerCore:
 
     def _start_round(self, job: TrainingJob) -> None:
         model, weights = self._load_model_file(job.base)
-        if self._learner is None or model is not self._model:
+        # A learner has forgotten the labels that were used, as before a restore undid their round.
+        has_regressed = self._started and job.used_labels.position < self._started[2].position
+        if self._learner is None or model is not self._model or has_regressed:
             self._model, self._learner = model, self._create_learner(model)
         self._replace_turn(None)
         self._learner.start_round(weights, job.base.version, job.base.variant, job.used_labels)
