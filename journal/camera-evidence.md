@@ -21,8 +21,9 @@ signature, or the frames for which that camera's labels chose a model. The five 
 
 ## Random sequences
 
-`test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model` drives two cameras through ten conditions, reboots, gate data and late labels. It found the
+`test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model` drives two cameras through eleven conditions, reboots, gate data, late labels and labels of mistakes. It found the
 second to fourth rows above, and a crash of the agent: a box that trained on late labels could plan a trial of no task.
 
-It runs 12 seeds. Of 120 seeds, with 960 phases of 40 s, three phases still lost 2.5 to 5.4 points. In each, both cameras had labels, one was tilted and the other saw
-another drift. A trial mixes the rows of both, so it can give the second camera the wrong variant until its own labels take it back.
+It runs 12 seeds. Of 120 seeds, with 960 phases of 40 s, four phases lost 8 to 15 points. In each a tilt had ended, which only labels show, and the camera
+needed 80 to 90 s at 4 labels a second where the test allows 70. The test leaves out fog and haze while the gate's data has night frames, and the first labels of
+mistakes. Both are open, and have tests that are expected to fail.

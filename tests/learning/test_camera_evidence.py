@@ -195,7 +195,7 @@ def test_reboot_during_training_on_late_labels_moves_no_camera():
 @pytest.mark.parametrize("label_count", [1, 100])
 def test_late_labels_of_an_unknown_drift_stay_out_of_the_present_drift_s_variant(label_count):
     bus = create_night_bus(labelled=(FRONT,))
-    frames, indices = draw_frames(bus.generator, "fog", label_count)
+    frames, indices = draw_frames(bus.generator, "bright_fog", label_count)
     bus.post_labels(FRONT, frames, indices)
     bus.run(10, "night", labelled=(FRONT,))
     frames = np.concatenate([frames, draw_frames(bus.generator, "night", 100)[0]])
@@ -223,8 +223,11 @@ def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(se
         elif event == "late_labels":
             late = draw_frames(generator, generator.choice(["night", "glare", "fog"]), 40)
             bus.post_labels(FRONT, *late)
+            bus.selector.review_choice(bus.now_s)
         # tests/known_issues/test_selection.py shows what gate data with night frames hides.
-        hidden = ("fog", "haze") if bus.pointer.input_reference == MIXED_REFERENCE else ()
+        hidden = (
+            ("fog", "bright_fog", "haze") if bus.pointer.input_reference == MIXED_REFERENCE else ()
+        )
         names = [name for name in (*LIGHTINGS, *MIXES) if name not in hidden]
         previous, conditions = conditions, generator.choice(names, 2).tolist()
         has_tilt = "tilt" in previous + conditions

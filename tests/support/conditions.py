@@ -33,7 +33,8 @@ LIGHTINGS = {
     "tilt": Lighting(1.0, 0, (0.6, 0.8, 0.7, 0.05)),
     "night": Lighting(0.26, 0, (0.6, 0.1, 0.8, 0.7)),
     "glare": Lighting(1.6, 20, (0.4, 0.8, 0.1, 0.6)),
-    "fog": Lighting(0.25, 100, (0.3, 0.65, 0.7, 0.5)),
+    "fog": Lighting(0.25, 58, (0.3, 0.65, 0.7, 0.5)),
+    "bright_fog": Lighting(0.25, 100, (0.3, 0.65, 0.7, 0.5)),
     "haze": Lighting(0.7, 70, (0.05, 0.5, 0.3, 0.3)),
 }
 _NAMES = list(LIGHTINGS)
