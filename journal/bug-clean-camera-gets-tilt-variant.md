@@ -6,7 +6,7 @@
 
 **Cause.** A label did not name its camera, and a signature that looks normal matched every normal camera.
 
-**Fix.** The server passes each label's camera to the agent. Cameras that share a task have their own scores, and only those whose labels show the drift move. It follows from [one rule](camera-evidence.md).
+**Fix.** The server passes each label's camera to the agent. Cameras that share a task have their own scores, and only those whose labels show the drift move. Such a drift sends no signature if the camera's normal view is unlike the gate's, since other buses' clean cameras would match that. It follows from [one rule](camera-evidence.md).
 
 **Test.** `test_drift_that_only_labels_show_moves_only_its_camera`.
 

@@ -20,6 +20,7 @@ from tests.support.conditions import (
     TILT_VARIANT,
     Bus,
     create_offer,
+    create_reference,
     draw_frames,
 )
 
@@ -99,6 +100,15 @@ def test_few_scenes_move_no_box_since_its_label_filter_needs_a_view():
     bus.selector.observe_frames(0, np.arange(3.0), draw_frames(bus.generator, "night", 3)[0])
     bus.selector.review_choice(3.0)
     assert bus.selector.requested_variant is None
+
+
+def test_drift_that_only_labels_show_has_no_signature_that_normal_frames_match():
+    bus = Bus(offers=())
+    bus.start_version(input_reference=create_reference("haze"))
+    bus.run(60, "day", labelled=(FRONT, REAR))
+    bus.run(20, "tilt", labelled=(FRONT, REAR))
+    focus = bus.selector.get_focus()
+    assert (focus.is_alarmed, focus.drifted_cameras, focus.signature) == (True, (), b"")
 
 
 def test_founder_moves_only_the_camera_whose_labels_alarmed():

@@ -26,6 +26,7 @@ from mirabel.learning.variants.signatures import (
     decode_signature,
     describe_frames,
     is_same_drift,
+    is_separable,
     measure_distance,
     measure_energy_change,
 )
@@ -248,6 +249,12 @@ class InputMatcher:
             return False
         condition = camera.label_evidence[model]
         return condition is None or self.is_present(camera, condition)
+
+    def is_unusual_normal(self, camera: Camera) -> bool:
+        """Return whether its view can be told from the gate's frames, but not from its history."""
+        if (view := camera.view) is None or self.space is None or camera.is_drifted:
+            return False
+        return is_separable(view.position) and not is_distinct(camera, self.space, view.position)
 
     def is_overruled(self, camera: Camera) -> bool:
         """Return whether its model was chosen against the signatures."""

@@ -754,7 +754,11 @@ class VariantSelector:
         keys = (
             self._alarmed_cameras or self._list_confirmed_cameras() or self._select_cameras(tasks)
         )
-        rows = [view.statistics for key in keys if (view := self._cameras[key].view)]
+        cameras = [self._cameras[key] for key in keys]
+        # A normal view that is unlike the gate's would draw other boxes' clean cameras.
+        rows = [
+            x.view.statistics for x in cameras if x.view and not self.inputs.is_unusual_normal(x)
+        ]
         return np.mean(rows, axis=0) if rows else None
 
     def _create_label_filter(self) -> LabelFilter:
