@@ -2,17 +2,22 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
+import pytest
 
 from mirabel.coordinator.protocol.records import VersionDetails
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.exchange.variants import GateReference, VariantTable
 
 
-async def test_each_version_with_a_reference_of_replaced_data_is_measured():
-    old, new = (
+@pytest.mark.parametrize(
+    "old",
+    [
         GateReference("old", (1.0,), (1.0,)),
-        GateReference("new", (0.5,), (0.5,), (), (), b""),
-    )
+        GateReference("new", (1.0,), (1.0,), (), (), b""),  # release 0.5.0 stored no class mix
+    ],
+)
+async def test_each_version_with_a_reference_of_replaced_data_is_measured(old):
+    new = GateReference("new", (0.5,), (0.5,), (), (), b"", class_mix=())
     archive, aggregator = AsyncMock(), Mock()
     archive.read_blob.return_value = msgspec.json.encode(
         VersionDetails(table=VariantTable((), old))
