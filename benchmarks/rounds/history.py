@@ -72,7 +72,9 @@ def measure_history(directory, round_count, box_count):
         catalog = replace(
             index.catalog, histories=append_histories(archive, round_count, box_count)
         )
-        archive.writestr(INDEX_NAME, msgspec.json.encode(replace(index, catalog=catalog)))
+        # `last_reports` has a copy of the original index, which a restore would prefer.
+        index = replace(index, catalog=catalog, last_reports=b"")
+        archive.writestr(INDEX_NAME, msgspec.json.encode(index))
     shutil.rmtree(directory / "data")
     prepare_restore(cluster.layout, large_file, None)
     with LocalCluster(directory):

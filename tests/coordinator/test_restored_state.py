@@ -72,7 +72,7 @@ async def test_every_piece_of_state_has_a_rule_for_a_restore(replica):
         *("frozen", "refuses_uploads", "remaining_s", "last_command_id"),  # reset
     }
     assert set(Catalog.__struct_fields__) == {
-        *("format", "versions", "manifests", "histories", "gate_data"),  # kept
+        *("format", "versions", "manifests", "histories", "gate_data", "unpacked_s"),  # kept
         "known_tasks",  # merged with the directory's records
     }
     await asyncio.to_thread(replica.operator.enroll_box, "box-b")
@@ -83,6 +83,13 @@ async def test_every_piece_of_state_has_a_rule_for_a_restore(replica):
     merged_prefixes = ("head", "v1/generations/", "v1/boxes/")
     discarded_prefixes = ("format-", "incarnations/", "receipts/", "fences/", "revocations")
     assert [key for key in keys if not key.startswith(merged_prefixes + discarded_prefixes)] == []
+
+
+async def test_measured_age_of_the_manifests_is_kept(replica):
+    await asyncio.to_thread(replica.operator.roll_back, 1)
+    expected_s = (await save_backup(replica)).catalog.unpacked_s
+    await restore_backup(replica)
+    assert (await save_backup(replica)).catalog.unpacked_s == expected_s > 0
 
 
 async def test_viewer_credential_is_the_latest(replica):
