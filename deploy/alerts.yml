@@ -52,7 +52,10 @@ groups:
 
       - alert: MirabelNoCommit
         expr: >
-          max(increase(mirabel_rounds_total{status="skipped"}[30m])) >= 10
+          max(
+            increase(mirabel_rounds_total{status="skipped"}[30m])
+            - ignoring (status) increase(mirabel_idle_rounds_total[30m])
+          ) >= 10
           and max(increase(mirabel_rounds_total{status="committed"}[30m])) == 0
         labels: {severity: warning}
         annotations:

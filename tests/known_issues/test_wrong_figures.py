@@ -3,22 +3,13 @@
 import asyncio
 import gzip
 import json
-import re
 
-import numpy as np
-
-from mirabel.cli.fleet_views import print_manifests
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.harness.history.events import AcceptanceObservation
-from mirabel.harness.results.writer import write_results
-from mirabel.learning.datasets.datasets import write_dataset
-from mirabel.learning.model.spec import TaskSpec
-from mirabel.wire.manifest import VariantRecord
 from tests.box.serving.test_refused_rows import DATA, count_refused_rows, encode_body
-from tests.coordinator.api.test_publishing import label_random_inputs, run_command, write_model
 from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.support.coordinators import run_embedded_replica
-from tests.support.histories import REPLICA_IDS, HistoryBuilder, create_digest, create_manifest
+from tests.support.histories import REPLICA_IDS, HistoryBuilder, create_manifest
 from tests.support.known_issues import mark_known_issue
 from tests.support.metrics import parse_metrics
 from tests.support.serving import SPEC, encode_request, run_server_process
@@ -75,29 +66,6 @@ async def test_metric_of_the_commit_delay_includes_the_replication(tmp_path, mon
         assert await wait_until_async(read_delay_s) >= manifest.commit_delay_s + 0.29
 
 
-@mark_known_issue("the line has only the stable model's accuracies")
-def test_versions_gives_the_accuracy_of_a_published_canary(capsys):
-    canary = VariantRecord(
-        variant=1,
-        created_version=2,
-        model_digest=create_digest(9),
-        canary_tag="rollout",
-        gate_accuracies={"door": 0.125},
-    )
-    print_manifests([create_manifest(1, gate_accuracies={"door": 1.0}, variants=(canary,))])
-    assert "door 12.5%" in capsys.readouterr().out
-
-
-@mark_known_issue("the replicas count only the tasks that a version has had")
-async def test_gate_data_lists_the_labels_of_a_task_that_the_next_model_adds(tmp_path):
-    async with run_embedded_replica(tmp_path) as replica:
-        model, _ = write_model(replica, "next", TaskSpec("ramp", 2))
-        data = label_random_inputs(model, model.initialize_weights(7))
-        write_dataset(path := tmp_path / "gate.npz", model.spec, data)
-        result = await run_command(replica, "gate-data", path)
-    assert result["label_counts"].get("ramp") == len(data)
-
-
 @mark_known_issue("the check assumes 1.5 s of notice before a round's end, which no command gives")
 def test_update_that_got_202_during_a_rollback_breaks_no_promise(tmp_path):
     history = HistoryBuilder(tmp_path)
@@ -106,13 +74,3 @@ def test_update_that_got_202_during_a_rollback_breaks_no_promise(tmp_path):
     manifest = create_manifest(1, status="skipped", reason="rollback", version=1, updates=())
     history.add_manifest(5.6, manifest)
     assert "accepted_update_dropped" not in history.count_violations("P4")
-
-
-@mark_known_issue("the tile of the latency omits refusals")
-def test_reports_maximum_latency_agrees_with_its_late_refusals(tmp_path):
-    history = HistoryBuilder(tmp_path)
-    history.add_requests(np.arange(5), latency_ms=200, status=503)
-    history.write_history()
-    write_results(tmp_path)
-    note = re.search(r">([^<]*max [^<]*deadline 150[^<]*)<", (tmp_path / "report.html").read_text())
-    assert "200" in note[1]

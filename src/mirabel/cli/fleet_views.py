@@ -232,10 +232,14 @@ def print_manifests(manifests: list[Manifest]) -> None:
 
 def _describe_round(manifest: Manifest) -> str:
     parts = [manifest.reason or f"task weights: {_format_weights(manifest.task_weights)}"]
-    if accuracies := manifest.gate_accuracies:
-        parts.append(
-            "gate: " + ", ".join(f"{task} {value:.1%}" for task, value in accuracies.items())
-        )
+    gates = {"gate": manifest.gate_accuracies} | {
+        f"gate of canary {item.variant}": item.gate_accuracies for item in manifest.variants
+    }
+    parts += [
+        f"{name}: " + ", ".join(f"{task} {value:.1%}" for task, value in accuracies.items())
+        for name, accuracies in gates.items()
+        if accuracies
+    ]
     return "; ".join(parts)
 
 

@@ -90,7 +90,11 @@ def replace_gate_data(
     has_new_tasks = is_extension and any(task.name not in spec.task_names for task in tasks)
     route = f"/v1/admin/gate-data?new_tasks={str(has_new_tasks).lower()}"
     reply = client.send_with_failover("POST", route, content, REPLY_TIMEOUT_S)
-    return msgspec.json.decode(reply, type=GateData)
+    # The replicas count only the tasks that a version has had.
+    counts = msgspec.json.decode(reply, type=GateData).label_counts
+    for index, task in enumerate(tasks):
+        counts.setdefault(task.name, len(data.get_labelled_rows(index)))
+    return GateData(counts)
 
 
 def _check_size(path: Path, byte_count: int) -> None:

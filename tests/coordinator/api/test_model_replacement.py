@@ -154,7 +154,7 @@ async def test_the_gate_takes_a_file_from_fit_that_labels_only_a_new_task(torch_
     options = ("--image-size", 8, "--validation-output", tmp_path / "gate.npz")
     fit_model(tmp_path, "--dataset", write_images(tmp_path), *options)
     result = await run_command(torch_replica, "gate-data", tmp_path / "gate.npz")
-    assert result["label_counts"] == {"kind": 0}
+    assert result["label_counts"] == {"kind": 0, "light": 2}
     publication = await run_command(torch_replica, "publish", tmp_path / "next")
     assert list(publication["gate_accuracies"]) == ["light"]
 

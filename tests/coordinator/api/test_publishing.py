@@ -468,3 +468,11 @@ async def test_the_pointer_names_the_last_version_in_which_a_command_replaced_th
     await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
     version = await restore_replica(replica, tmp_path / "backup.zip")
     assert await read_versions() == (version, version)
+
+
+async def test_gate_data_lists_the_labels_of_a_task_that_the_next_model_adds(replica, tmp_path):
+    model, _ = write_model(replica, "next", TaskSpec("ramp", 2))
+    data = label_random_inputs(model, model.initialize_weights(7))
+    write_dataset(path := tmp_path / "gate.npz", model.spec, data)
+    result = await run_command(replica, "gate-data", path)
+    assert result["label_counts"].get("ramp") == len(data)

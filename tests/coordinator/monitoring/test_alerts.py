@@ -37,6 +37,7 @@ HEALTHY = THREE_REPLICAS | {
     'mirabel_model_wrong{period="previous"}': "400+0",
     'mirabel_rounds_total{status="skipped"}': "0+0.4",
     'mirabel_rounds_total{status="committed"}': "0+0.1",
+    "mirabel_idle_rounds_total": "0+0",
     'mirabel_fleet_offered_total{task="a"}': "0+1000",
     'mirabel_fleet_refused_total{task="a"}': "0+10",
     'mirabel_fleet_labelled_total{task="a"}': "0+100",

@@ -81,3 +81,12 @@ def test_accuracy_is_not_pooled_across_the_start_or_end_of_an_event(tmp_path):
     write_results(tmp_path)
     data = re.search(r'id="data"[^>]*>(.*?)</script>', (tmp_path / "report.html").read_text(), re.S)
     assert json.loads(data[1])["groups"][0]["accuracy"][0] == [1] * 20 + [0] * 20 + [1] * 20
+
+
+def test_reports_maximum_latency_agrees_with_its_late_refusals(tmp_path):
+    history = HistoryBuilder(tmp_path)
+    history.add_requests(np.arange(5), latency_ms=200, status=503)
+    history.write_history()
+    write_results(tmp_path)
+    note = re.search(r">([^<]*max [^<]*deadline 150[^<]*)<", (tmp_path / "report.html").read_text())
+    assert "200" in note[1]

@@ -103,6 +103,11 @@ class FleetCollector(Collector):
             "status",
             ((name, monitor.round_counts[name]) for name in ("committed", "skipped")),
         )
+        yield CounterMetricFamily(
+            "mirabel_idle_rounds_total",
+            "Skipped rounds in which no box had an update to send.",
+            monitor.idle_round_count,
+        )
         if status is not None and (state := status.fleet) is not None:
             yield _create_gauge("round", "The open round.", state.round)
             yield _create_gauge(

@@ -53,6 +53,8 @@ ROUND_COUNT_MAX = 30
 _OUTAGE_MIN_S = 2.0  # between two observations of a ready replica
 # In a quiet fleet with a good model, these follow from having little to teach.
 _ROUTINE_REJECTIONS = ("no_examples", "too_few_contributors")
+# A round with no update is idle if every box is absent for one of these reasons.
+_IDLE_ABSENCES = {"nothing_new", "no_attempt", "early_round", "canary", "offline", "revoked"}
 _SMALL_ROUND_COUNT = 3  # this many in a row with too few contributors are a warning
 RECOVERY_ROUND_COUNT = 2  # learning should end a drift alarm within this many round periods
 
@@ -111,6 +113,7 @@ class FleetMonitor:
         self.last_manifest: Manifest | None = None
         self.first_round = 0  # the round that was open when this replica started
         self.round_counts: Counter[str] = Counter()  # from `first_round` on
+        self.idle_round_count = 0  # of the skipped ones
         self.upload_counts: Counter[str] = Counter()
         self.upload_bytes = 0
         self.list_gateways: Callable[[], tuple[GatewayStatus, ...]] = tuple
@@ -152,6 +155,8 @@ class FleetMonitor:
         self.last_manifest = manifest
         if manifest.round >= self.first_round:
             self.round_counts[manifest.status] += 1
+            is_idle = manifest.reason == "no_updates" and manifest.absent.keys() <= _IDLE_ABSENCES
+            self.idle_round_count += is_idle
         if not is_ended_by_command(manifest):
             self._rejections.append(
                 {

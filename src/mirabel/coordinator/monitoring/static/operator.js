@@ -102,7 +102,7 @@ async function refreshBoxes() {
     createBadge(formatCode(box.state), BOX_STATE_COLORS[box.state]),
     formatOptional(box.last_contact_age_s, (age) => `${formatAge(age)} ago`),
     describeModel(box),
-    describeCameras(box.cameras),
+    describeCameras(box.state === "silent" ? [] : box.cameras),
     formatOptional(box.offered_per_s, formatCount),
     formatOptional(box.refusal_rate),
     formatOptional(box.late_count, formatCount),

@@ -12,17 +12,20 @@ function describeRollout(rollout, canary) {
     return [`It was ${rollout.state} at ${formatStage(rollout)}: ${rollout.reason}.`, ROLLOUT_COLORS[rollout.state]];
   }
   if (!canary) return ["This replica has not compared the canary yet.", "muted"];
-  if (canary.waiting_reason) return [`Waiting: ${canary.waiting_reason}.`, "warning"];
-  const note = rollout && canary.verdict === "passed" ? " It advances once the stage has lasted for a round." : "";
+  const isFinal = !rollout || rollout.stage_index === rollout.stages.length - 1;
+  const nextStep = isFinal ? " `mirabel promote` gives every box the model." : " It advances once the stage has lasted for a round.";
+  const note = canary.verdict === "passed" ? nextStep : "";
+  if (canary.waiting_reason) return [`Waiting: ${canary.waiting_reason}.${isFinal ? note : ""}`, "warning"];
   return [`Verdict: ${canary.verdict}; ${canary.reason}.${note}`, VERDICT_COLORS[canary.verdict]];
 }
 
 function drawRollout({ state, canary }) {
-  const hasCanary = Boolean(state?.model.variants.some((item) => item.canary));
+  const variant = state?.model.variants.find((item) => item.canary)?.variant;
+  const hasCanary = variant !== undefined;
   const isRunning = state?.rollout?.state === "running";
   const rollout = isRunning || !hasCanary ? state?.rollout : null; // a canary with a tag may follow one
   getElement("rollout-card").hidden = !rollout && !hasCanary;
-  const title = rollout ? `Rollout of version ${rollout.version}${isRunning ? `, ${formatStage(rollout)}` : ""}` : "Canary";
+  const title = rollout ? `Rollout of version ${rollout.version}${isRunning ? `, ${formatStage(rollout)}` : ""}` : `Canary ${variant}`;
   getElement("rollout-title").textContent = title;
   const stages = (rollout?.stages ?? []).map((percentage, index) => {
     const isPassed = index < rollout.stage_index || rollout.state === "completed";
