@@ -10,7 +10,7 @@ with one peer, and both sides committed version 16, with different models (4 run
 **Fix.** Each recovery of a disk takes an [incarnation](../src/mirabel/coordinator/consensus/README.md#incarnations), which a majority of the others saves first.
 [disk-incarnations.md](disk-incarnations.md) has the options.
 
-**Cost.** Each message between the stores has about 110 bytes more for each replica, and a join takes one more round of votes.
+**Cost.** Each message between the stores has about 120 bytes more for each replica, and a join takes one more round of votes.
 
 **Test.** In `tests/coordinator/consensus/test_store_simulation.py`: the two tests of replaced machines, and the planted bugs `superseded disk takes part`,
 `incarnation is not announced` and `incarnations are not saved`.
