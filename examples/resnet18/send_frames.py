@@ -23,13 +23,14 @@ DEADLINE_S = 0.150
 REPORT_INTERVAL_S = 10
 LABEL_ATTEMPT_COUNT = 3
 
+opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # ignores `http_proxy`
 lock = threading.Lock()
 outcomes: Counter[str] = Counter()
 results: dict[tuple[int, int], dict[str, list[bool]]] = defaultdict(lambda: defaultdict(list))
 
 
 def post(url: str, body: bytes, headers: dict[str, str]) -> dict:
-    with urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=10) as reply:
+    with opener.open(urllib.request.Request(url, body, headers), timeout=10) as reply:
         return json.load(reply)
 
 

@@ -202,3 +202,18 @@ def test_stream_waits_for_a_box_that_closes_its_tls_handshake(tmp_path):
                 connection.recv(1 << 16)
             wait_until(camera.read_log)
             assert "waiting for the box" in camera.read_log()
+
+
+def test_frame_that_cannot_be_converted_is_dropped(tmp_path, server):
+    def configure(stream):
+        stream.cctx.colorspace = 14  # ICtCp
+
+    path = write_video(tmp_path / "clip.h264", 3, configure=configure)
+    result = run_command("camera", path, "--box", server.url, "--id", "a", expected_status=1)
+    assert result.stderr.count("colour matrix 14") == 1 and "3 dropped" in result.stderr
+
+
+def test_unit_raises_the_journal_limit():
+    """systemd takes a unit's 0 as the journal's default."""
+    settings = dict(re.findall(r"^LogRateLimit(\w+)=(\d+)", UNIT_FILE.read_text(), re.MULTILINE))
+    assert int(settings.get("Burst", 0)) > 1000 * int(settings["IntervalSec"]) > 0

@@ -15,8 +15,14 @@ INPUT_SHAPE = (16, 24, 3)
 
 
 def assert_first_frame_equals(path, expected_picture):
-    frame = next(VideoSource(str(path), 5.0, print).generate_frames())
-    pixels = np.frombuffer(FrameConverter(INPUT_SHAPE).convert_frame(frame.picture), np.uint8)
+    assert_frame_equals(
+        next(VideoSource(str(path), 5.0, print).generate_frames()), expected_picture
+    )
+
+
+def assert_frame_equals(frame, expected_picture):
+    content = FrameConverter(INPUT_SHAPE).convert_frame(frame.picture, frame.display_matrix)
+    pixels = np.frombuffer(content, np.uint8)
     expected = np.array(Image.fromarray(expected_picture).resize((24, 16)))
     centres = np.s_[4::8, 6::12]  # of the quadrants
     np.testing.assert_allclose(
@@ -58,6 +64,63 @@ def test_colour_range_and_matrix_are_applied(
     conversion = {"dst_color_range": colour_range, "dst_colorspace": matrix}
     path = write_video(tmp_path / "clip.h264", 2, configure=configure, **conversion)
     assert_first_frame_equals(path, create_picture(0))
+
+
+def test_orientation_message_applies_to_the_following_frames(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.camera.source.STALE_AGE_S", 60.0)
+    with av.open(write_video(tmp_path / "clip.h264", 3)) as container:
+        description = "h264_metadata=display_orientation=insert:rotate=90"
+        insertion = av.bitstream.BitStreamFilterContext(description, container.streams.video[0])
+        packets = [bytes(new) for packet in container.demux() for new in insertion.filter(packet)]
+    (path := tmp_path / "turned.h264").write_bytes(b"".join(packets))
+    *_, frame = VideoSource(str(path), 5.0, print).generate_frames()
+    assert_frame_equals(frame, np.rot90(create_picture(2)))
+
+
+def convert_flat_frame(values, pixel_format, range_code, matrix_code=2, primaries_code=2):
+    frame = av.VideoFrame(16, 16, pixel_format)
+    for plane, value in zip(frame.planes, values, strict=True):
+        data_type = np.dtype("<u2" if "10" in pixel_format else "u1")
+        plane.update(np.full(plane.buffer_size // data_type.itemsize, round(value), data_type))
+    frame.color_range, frame.colorspace = range_code, matrix_code
+    frame.color_primaries = primaries_code
+    return list(FrameConverter((1, 1, 3)).convert_frame(frame, None))
+
+
+@pytest.mark.parametrize(
+    ("pixel_format", "range_code", "values"),
+    [
+        ("gray", 1, (16, 235)),
+        ("gray10le", 1, (64, 940)),
+        ("gray", 2, (0, 255)),
+        ("gray", 0, (0, 255)),
+    ],
+)
+def test_range_of_grey_video_is_applied(pixel_format, range_code, values):
+    actual = [convert_flat_frame([value], pixel_format, range_code)[0] for value in values]
+    assert actual == pytest.approx([0, 255], abs=1)
+
+
+@pytest.mark.parametrize("range_code", [1, 2])
+@pytest.mark.parametrize("matrix_code", [8, 10, 12])
+@pytest.mark.parametrize("colour", [(200, 90, 60), (70, 180, 220)])
+def test_matrix_that_the_scaler_lacks_is_applied(colour, matrix_code, range_code):
+    """The formulas are those of ITU-T H.273."""
+    red, green, blue = rgb = np.array(colour) / 255
+    weights = np.array([0.2627, 0.678, 0.0593])  # of BT.2020, whose primaries have the code 9
+    if matrix_code == 8:
+        y, u, v = (red + 2 * green + blue) / 4, (2 * green - red - blue) / 4, (red - blue) / 2
+    elif matrix_code == 10:
+        y = 1.099 * (weights @ ((rgb + 0.099) / 1.099) ** (1 / 0.45)) ** 0.45 - 0.099
+        u = (blue - y) / (1.5816 if blue > y else 1.9404)
+        v = (red - y) / (0.9936 if red > y else 1.7184)
+    else:
+        y = weights @ rgb
+        u, v = (blue - y) / 1.8814, (red - y) / 1.4746
+    luma, scale = (16 + 219 * y, 224) if range_code == 1 else (255 * y, 255)
+    values = luma, 128 + scale * u, 128 + scale * v
+    actual = convert_flat_frame(values, "yuv420p", range_code, matrix_code, primaries_code=9)
+    assert actual == pytest.approx(colour, abs=3)
 
 
 def list_dropped_frames(path):

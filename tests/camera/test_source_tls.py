@@ -9,7 +9,7 @@ import pytest
 from mirabel.camera.source import VideoSource
 from mirabel.security.certificates import create_authority, issue_certificate
 from tests.support.commands import run_command
-from tests.support.videos import PASSWORD, run_thread
+from tests.support.videos import PASSWORD, run_file_server, run_thread, write_numbered_video
 
 
 class _ReportedError(Exception):
@@ -20,15 +20,21 @@ def raise_report(message):
     raise _ReportedError(message)
 
 
-@contextlib.contextmanager
-def run_tls_server(directory, host):
-    """Yield its port and the requests that it has read. It writes its authority to `ca.pem`."""
-    authority, requests = create_authority("test"), []
+def create_server_context(directory, host):
+    """Write its authority to `ca.pem`."""
+    authority = create_authority("test")
     pair = issue_certificate(authority, "camera", [host])
     (directory / "ca.pem").write_bytes(authority.certificate_pem)
     (directory / "camera.pem").write_bytes(pair.certificate_pem + pair.key_pem)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(directory / "camera.pem")
+    return context
+
+
+@contextlib.contextmanager
+def run_tls_server(directory, host):
+    """Yield its port and the requests that it has read."""
+    context, requests = create_server_context(directory, host), []
 
     def read_request(connection, *_):
         with contextlib.suppress(OSError), context.wrap_socket(connection, True) as stream:
@@ -77,3 +83,23 @@ def test_unusable_ca_file_is_an_error(scheme, expected):
     options = ["--box", "invalid", "--id", "a", "--source-ca-file", __file__]
     result = run_command("camera", f"{scheme}://127.0.0.1/door", *options, expected_status=2)
     assert expected in result.stderr
+
+
+@pytest.mark.parametrize("is_trusted", [True, False])
+def test_ca_file_applies_to_the_segments_of_a_playlist(tmp_path, is_trusted):
+    other_context = create_server_context(tmp_path, "127.0.0.1")
+    context = create_server_context(tmp_path, "127.0.0.1")
+    write_numbered_video(tmp_path / "0.ts", range(5))
+    with (
+        run_file_server(tmp_path, tls_context=context) as (url, _),
+        run_file_server(tmp_path, True, context if is_trusted else other_context) as (host, paths),
+    ):
+        playlist = f"#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,\n{host}/0.ts\n#EXT-X-ENDLIST\n"
+        (tmp_path / "video.m3u8").write_text(playlist)
+        source = VideoSource(f"{url}/video.m3u8", 30.0, raise_report, tmp_path / "ca.pem")
+        if is_trusted:
+            assert len(list(source.generate_frames())) == 5
+        else:
+            with pytest.raises(_ReportedError, match="--source-ca-file"):
+                next(source.generate_frames())
+    assert bool(paths) == is_trusted

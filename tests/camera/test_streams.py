@@ -1,10 +1,14 @@
 """Which sources are streams, and how a stream recovers."""
 
+import base64
 import contextlib
-import http.server
 import itertools
+import re
+import socketserver
 import threading
 import time
+from pathlib import Path
+from urllib.parse import quote
 
 import av
 import pytest
@@ -16,43 +20,13 @@ from tests.support.videos import (
     create_numbered_frame,
     generate_ticks,
     read_frame_number,
+    run_file_server,
     run_mjpeg_camera,
     run_thread,
     write_numbered_video,
 )
 
 pytestmark = pytest.mark.untimed
-
-
-class _FileHandler(http.server.SimpleHTTPRequestHandler):
-    def send_header(self, keyword, value):
-        if keyword == "Content-Length" and not self.server.sends_length:
-            keyword, value = "Transfer-Encoding", "chunked"
-        super().send_header(keyword, value)
-
-    def copyfile(self, source, target):
-        content = source.read()
-        chunks = b"%x\r\n%s\r\n0\r\n\r\n" % (len(content), content)
-        target.write(content if self.server.sends_length else chunks)
-
-    def log_message(self, *_):
-        self.server.paths.append(self.path)
-
-
-@contextlib.contextmanager
-def run_file_server(directory, sends_length=True):
-    """Yield its URL, and the paths that it was asked for."""
-
-    def create_handler(*arguments):
-        return _FileHandler(*arguments, directory=directory)
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), create_handler) as server:
-        server.sends_length, server.paths = sends_length, []
-        threading.Thread(target=server.serve_forever, args=(0.02,)).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}", server.paths
-        finally:
-            server.shutdown()
 
 
 def read_frames(url, count, timeout_s=5.0):
@@ -132,3 +106,51 @@ def test_stream_recovers_after_its_video_moves_to_another_program():
                 if frame.picture and read_frame_number(frame.picture) >= 1000:
                     break
     assert messages[0] == "the source has failed (no video for 1 s); reconnecting"
+
+
+def record_rtsp_requests(credentials, create_reply):
+    """Return the requests of one attempt. `create_reply` gives a status, headers and a body."""
+    requests = []
+
+    def reply_to_requests(connection, *_):
+        while request := connection.recv(1 << 16).decode():
+            requests.append(request)
+            status, headers, body = create_reply(request)
+            sequence = re.search(r"CSeq: (\d+)", request)[1]
+            head = f"RTSP/1.0 {status}\r\nCSeq: {sequence}\r\nContent-Length: {len(body)}\r\n"
+            connection.sendall(f"{head}{headers}\r\n{body}".encode())
+
+    def stop_reconnecting(message):
+        raise InterruptedError(message)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), reply_to_requests) as server:
+        threading.Thread(target=server.serve_forever, args=(0.02,)).start()
+        url = f"rtsp://{credentials}127.0.0.1:{server.server_address[1]}/door"
+        try:
+            with pytest.raises(InterruptedError):
+                next(VideoSource(url, 5.0, stop_reconnecting).generate_frames())
+        finally:
+            server.shutdown()
+    return "".join(requests)
+
+
+@pytest.mark.parametrize("tcp_status", ["200 OK", "461 Unsupported Transport"])
+def test_rtsp_falls_back_to_udp(tcp_status):
+    def create_reply(request):
+        if request.startswith("SETUP"):
+            status = tcp_status if "RTP/AVP/TCP" in request else "503 Service Unavailable"
+            return status, "Transport: RTP/AVP;unicast\r\n", ""
+        return "200 OK", "", "v=0\r\nm=video 0 RTP/AVP 26\r\n" * request.startswith("DESCRIBE")
+
+    transports = re.findall(r"Transport: RTP/AVP/(\w+)", record_rtsp_requests("", create_reply))
+    assert transports == ["TCP", "UDP"]
+
+
+def test_password_that_is_encoded_by_the_manual_is_unchanged():
+    manual = (Path(__file__).parents[2] / "docs" / "video.md").read_text()
+    characters = re.findall("`(.)`", re.search("Percent-encode (.*) in a password", manual)[1])
+    password = "Bus%4ever@a/b?c#d"
+    encoded = "".join(quote(item, safe="") if item in characters else item for item in password)
+    reply = "401 Unauthorized", 'WWW-Authenticate: Basic realm="camera"\r\n', ""
+    requests = record_rtsp_requests(f"admin:{encoded}@", lambda _: reply)
+    assert base64.b64encode(f"admin:{password}".encode()).decode() in requests

@@ -81,6 +81,9 @@ def add_numbered_stream(container, codec, b_frame_count=0, x264_parameters=""):
         parameters += x264_parameters if codec == "libx264" else "rc-lookahead=5:log-level=none"
         options |= {f"{codec[3:]}-params": parameters, "tune": "zerolatency", "crf": "18"}
     else:
+        options |= (
+            {"huffman": "default", "force_duplicated_matrix": "1"} if codec == "mjpeg" else {}
+        )
         options |= {"sc_threshold": "1000000000"} if codec.startswith("mpeg") else {}
         options |= {"lag-in-frames": "0", "deadline": "realtime"} if "vpx" in codec else {}
         options |= {"qmin": "2", "qmax": "32" if "vpx" in codec else "6"}
@@ -125,9 +128,15 @@ def _is_listening(port):
         return client.connect_ex(("127.0.0.1", port)) == 0
 
 
+def _send_pictures(container, stop):
+    stream = add_video_stream(container)
+    for index in generate_ticks(stop):
+        container.mux(encode_picture(stream, index))
+
+
 @contextlib.contextmanager
-def run_rtsp_camera(directory):
-    """Yield a URL with a password, and the MediaMTX process that serves H.264 there."""
+def run_rtsp_camera(directory, send_video=_send_pictures):
+    """Yield a URL with a password, and the MediaMTX process that serves the video there."""
     with PortReservation() as ports:
         port = ports.reserve_port()
         permissions = [{"action": "publish"}, {"action": "read"}]
@@ -148,9 +157,7 @@ def run_rtsp_camera(directory):
                     contextlib.suppress(av.FFmpegError),
                     av.open(url, "w", "rtsp", container_options=options) as container,
                 ):
-                    stream = add_video_stream(container)
-                    for index in generate_ticks(stop):
-                        container.mux(encode_picture(stream, index))
+                    send_video(container, stop)
 
         with subprocess.Popen(["mediamtx", config_file]) as server, run_thread(publish_video):
             try:
@@ -189,6 +196,42 @@ def run_mjpeg_camera(frames_per_s=10):
             yield f"http://127.0.0.1:{server.server_port}/video?password={PASSWORD}", server
         finally:
             server.stop.set()
+            server.shutdown()
+
+
+class _FileHandler(http.server.SimpleHTTPRequestHandler):
+    def send_header(self, keyword, value):
+        if keyword == "Content-Length" and not self.server.sends_length:
+            keyword, value = "Transfer-Encoding", "chunked"
+        super().send_header(keyword, value)
+
+    def copyfile(self, source, target):
+        content = source.read()
+        chunks = b"%x\r\n%s\r\n0\r\n\r\n" % (len(content), content)
+        target.write(content if self.server.sends_length else chunks)
+
+    def log_message(self, *_):
+        self.server.paths.append(self.path)
+
+
+@contextlib.contextmanager
+def run_file_server(directory, sends_length=True, tls_context=None):
+    """Yield its URL, and the paths that it was asked for."""
+
+    def create_handler(*arguments):
+        return _FileHandler(*arguments, directory=directory)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), create_handler) as server:
+        server.sends_length, server.paths = sends_length, []
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.02,)).start()
+        try:
+            yield (
+                f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_port}",
+                server.paths,
+            )
+        finally:
             server.shutdown()
 
 

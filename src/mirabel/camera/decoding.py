@@ -31,6 +31,7 @@ class DecodedFrame:
     picture: av.VideoFrame | None  # None if it is damaged or lost
     position_s: float
     is_discontinuous: bool = False  # the timestamps have restarted
+    display_matrix: bytes | None = None
 
 
 class FrameDecoder:
@@ -50,6 +51,7 @@ class FrameDecoder:
         self._pending_indices: set[int] = set()  # of packets that have given no picture yet
         self._loss_index: int | None = None  # of the last loss that no keyframe has followed
         self._dropped_count = 0  # of frames that were not yielded yet
+        self._display_matrix: bytes | None = None
 
     def decode_packet(
         self, packet: "av.Packet[av.VideoStream]", has_loss: bool
@@ -114,6 +116,9 @@ class FrameDecoder:
             # A gradual refresh begins here, so the previous one is complete.
             self._start_group(max(self._refresh_index, self._keyframe_index), index)
             self._refresh_index = index
+        # An orientation in the bitstream lasts until a keyframe, but only one picture has it.
+        if (matrix := picture.side_data.get("DISPLAYMATRIX")) or picture.key_frame:
+            self._display_matrix = bytes(matrix) if matrix else None
         if self._has_damage(index):
             if index >= self._keyframe_index:  # the rest of the group may come in any order
                 self._damaged_indices.add(self._keyframe_index)
@@ -132,7 +137,9 @@ class FrameDecoder:
                 self._loss_index = None
         yield from self._drop_frames(self._dropped_count)
         is_discontinuous = self._timeline.add_frame(timestamp_s, self._get_interval_s())
-        yield DecodedFrame(picture, self._timeline.position_s, is_discontinuous)
+        yield DecodedFrame(
+            picture, self._timeline.position_s, is_discontinuous, self._display_matrix
+        )
 
     def _start_group(self, keyframe_index: int, index: int) -> None:
         """Count the frames before packet `index` that damage has left with no picture."""

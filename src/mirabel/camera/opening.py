@@ -9,11 +9,13 @@ import os
 import re
 import ssl
 import warnings
+from collections.abc import Callable
 from pathlib import Path
 
 import av
 
 from mirabel.camera.packets import LogRecords, SourceError
+from mirabel.camera.playlists import PlaylistDownloader
 from mirabel.common.errors import InputError
 from mirabel.security.tls import create_client_context
 
@@ -37,11 +39,19 @@ def _create_tls_options(ca_file: Path | None) -> dict[str, str]:
     return {"tls_verify": "1"} | ({"ca_file": str(path)} if path else {})
 
 
+def _has_certificate_error(records: LogRecords) -> bool:
+    return any(
+        level <= av.logging.ERROR and name == "tls" and "certificate" in text
+        for level, name, text in records
+    )
+
+
 class SourceOpener:
     def __init__(self, location: str, timeout_s: float, ca_file: Path | None) -> None:
         match = _SCHEME.match(location)
         self._scheme = scheme = match[1].lower() if match else "file"
         self.is_file, self.is_http = scheme == "file", scheme.startswith("http")
+        self._ca_file = ca_file
         self.timeout_s = None if self.is_file else timeout_s
         self._options = _COMMON_OPTIONS | ({} if self.is_file else _STREAM_OPTIONS)
         # FFmpeg would use `http_proxy`, and no option reaches all of its nested connections.
@@ -63,15 +73,30 @@ class SourceOpener:
     def open_container(self, records: LogRecords) -> av.container.InputContainer:
         """`records` receives FFmpeg's log, which alone names a rejected certificate."""
         try:
+            if self._scheme == "https":
+                return self._open_https(records)
             return self._open_rtsp() if self._scheme.startswith("rtsp") else self._open({})
         except av.FFmpegError:
-            errors = [(name, text) for level, name, text in records if level <= av.logging.ERROR]
-            if any(name == "tls" and "certificate" in text for name, text in errors):
+            if _has_certificate_error(records):
                 raise SourceError(
                     "its certificate is untrusted, expired or for another host; "
                     "check --source-ca-file"
                 ) from None
             raise
+
+    def _open_https(self, records: LogRecords) -> av.container.InputContainer:
+        """FFmpeg verifies a playlist's files by GnuTLS's own authorities, whatever the options."""
+        try:
+            container = self._open({})
+            if container.format.name != "hls" or not self._ca_file:
+                return container
+            container.close()
+        except av.FFmpegError:
+            if not (_has_certificate_error(records) and any(r[1] == "hls" for r in records)):
+                raise
+        records.clear()
+        assert self.timeout_s
+        return self._open({}, "hls", PlaylistDownloader(self._ca_file, self.timeout_s).open_file)
 
     def _open_rtsp(self) -> av.container.InputContainer:
         """Use UDP if the camera refuses TCP, or confirms it with another transport."""
@@ -83,10 +108,21 @@ class SourceOpener:
                 raise
         return self._open(_RTSP_OPTIONS)
 
-    def _open(self, options: dict[str, str]) -> av.container.InputContainer:
-        options = self._options | options
+    def _open(
+        self,
+        options: dict[str, str],
+        format_name: str | None = None,
+        open_file: Callable[[str, int, dict[str, str]], object] | None = None,
+    ) -> av.container.InputContainer:
         with warnings.catch_warnings(action="ignore", category=av.error.UnusedOptionWarning):
-            return av.open(self._url, container_options=options, timeout=self.timeout_s)
+            return av.open(
+                self._url,
+                "r",
+                format_name,
+                container_options=self._options | options,
+                timeout=self.timeout_s,
+                io_open=open_file,
+            )
 
     def is_recording(self, container: av.container.InputContainer, stream: av.VideoStream) -> bool:
         """Return whether the source has an end. A snapshot's URL gives a new picture each time."""

@@ -16,6 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from mirabel.camera.box_client import CONNECTION_ERRORS, BoxClient, describe_error
+from mirabel.camera.colours import ConversionError
 from mirabel.camera.pixels import FrameConverter, get_upright_size
 from mirabel.camera.source import VideoSource
 from mirabel.camera.timing import RateLimiter
@@ -102,6 +103,7 @@ class FrameRelay:
             time.sleep(_RETRY_INTERVAL_S)
 
     def _send_frames(self, converter: FrameConverter) -> None:
+        failure = None
         for index, frame in enumerate(self._source.generate_frames()):
             if self._is_stopping:
                 return
@@ -118,8 +120,15 @@ class FrameRelay:
                 "id": str(uuid.uuid4()),
                 "dropped": self._counts["dropped"],
             }
-            pixels = converter.convert_frame(frame.picture)
-            width, height = get_upright_size(frame.picture)
+            try:
+                pixels = converter.convert_frame(frame.picture, frame.display_matrix)
+            except ConversionError as error:
+                self._counts["dropped"] += 1
+                self._free_slots.release()
+                if str(error) != failure:
+                    self._report(failure := str(error))
+                continue
+            width, height = get_upright_size(frame.picture, frame.display_matrix)
             parameters = self._parameters | {"image_width": width, "image_height": height}
             self._lines.put(self._senders.submit(self._complete_line, line, pixels, parameters))
 

@@ -26,6 +26,7 @@ class SourceFrame:
     picture: av.VideoFrame | None  # None if it is damaged, lost or stale
     captured_at_s: float
     position_s: float
+    display_matrix: bytes | None
 
 
 @contextlib.contextmanager
@@ -175,9 +176,8 @@ class _FrameTimer:
             captured_at_s = self._wait_until_due(frame, now_s)
             self._origin_s = captured_at_s - frame.position_s
             picture = picture if self._check_freshness(captured_at_s) else None
-        if not self._is_live:
-            return SourceFrame(picture, captured_at_s, frame.position_s)
-        return SourceFrame(picture, captured_at_s, max(0.0, captured_at_s - self._opened_at_s))
+        position_s = captured_at_s - self._opened_at_s if self._is_live else frame.position_s
+        return SourceFrame(picture, captured_at_s, max(0.0, position_s), frame.display_matrix)
 
     def _wait_until_due(self, frame: DecodedFrame, now_s: float) -> float:
         """Return the capture time, which for a recording is the time at which it is due."""
