@@ -28,23 +28,28 @@ async def has_no_warning(replica):
     return not await read_warnings(replica)
 
 
-async def test_gate_data_of_0_2_0_is_reported_until_it_is_replaced(tmp_path, monkeypatch):
+async def store_gate_data_as_0_2_0(replica, path, monkeypatch):
     def add_blob_as_0_2_0(blobs, kind, content, *arguments):
         content = content.replace(b',"previous_gate_accuracies":null', b"")
         return add_blob(blobs, kind, content, *arguments)
 
+    add_blob = NewBlobs.add_blob
+    model = replica.model
+    write_dataset(path, model.spec, label_random_inputs(model, model.initialize_weights(1)))
+    await run_command(replica, "gate-data", path)
+    with monkeypatch.context() as patch:
+        patch.setattr(NewBlobs, "add_blob", add_blob_as_0_2_0)
+        await run_command(replica, "rollback", 1)
+
+
+async def test_gate_data_of_0_2_0_is_reported_until_it_is_replaced(tmp_path, monkeypatch):
     tasks = (
         TaskSpec("crowding", 3, class_names=("1", "2", "3+")),
         TaskSpec("doors", 3, class_names=("0", "1", "2+")),
     )
-    add_blob, path = NewBlobs.add_blob, tmp_path / "gate.npz"
+    path = tmp_path / "gate.npz"
     async with run_embedded_replica(tmp_path, spec=replace(SMALL_SPEC, tasks=tasks)) as replica:
-        model = replica.model
-        write_dataset(path, model.spec, label_random_inputs(model, model.initialize_weights(1)))
-        await run_command(replica, "gate-data", path)
-        with monkeypatch.context() as patch:
-            patch.setattr(NewBlobs, "add_blob", add_blob_as_0_2_0)
-            await run_command(replica, "rollback", 1)
+        await store_gate_data_as_0_2_0(replica, path, monkeypatch)
         (warning,) = await wait_until_async(lambda: read_warnings(replica))
         assert "class names of crowding as indices: run `mirabel gate-data`" in warning
 

@@ -15,16 +15,14 @@ from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.coordinator.fleet.gateways import GATEWAY_REPORT_PATH
 from mirabel.coordinator.monitoring.last_reports import encode_last_reports, keep_last_reports
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.storage.outdated_state import OutdatedState
-from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.operator import GatewayReport
 from tests.box.agent.conftest import box, fleet  # noqa: F401
-from tests.coordinator.api.test_publishing import label_random_inputs, run_command
+from tests.coordinator.api.test_publishing import run_command
 from tests.coordinator.monitoring.conftest import MonitoredFleet
-from tests.coordinator.test_outdated_state import read_warnings
+from tests.coordinator.test_outdated_state import read_warnings, store_gate_data_as_0_2_0
 from tests.support.clusters import SMALL_SPEC
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
@@ -127,10 +125,6 @@ async def test_lasting_error_in_the_monitor_does_not_leave_old_warnings_as_curre
 
 @mark_known_issue("only the next round's manifest shows which release stored the gate's data")
 async def test_gate_data_of_0_2_0_is_reported_after_its_manifest_has_expired(tmp_path, monkeypatch):
-    def add_blob_as_0_2_0(blobs, kind, content, *arguments):
-        content = content.replace(b',"previous_gate_accuracies":null', b"")
-        return add_blob(blobs, kind, content, *arguments)
-
     def skip_expired_manifests(history, head, after_round, *arguments):
         return iterate_manifests(history, head, max(after_round, 2), *arguments)
 
@@ -138,18 +132,13 @@ async def test_gate_data_of_0_2_0_is_reported_after_its_manifest_has_expired(tmp
         warnings[head.command_count] = await list_warnings(state, head)
         return warnings[head.command_count]
 
-    add_blob, iterate_manifests = NewBlobs.add_blob, ManifestHistory.iterate_manifests
+    iterate_manifests = ManifestHistory.iterate_manifests
     warnings, list_warnings = {}, OutdatedState._list_warnings
     monkeypatch.setattr(OutdatedState, "_list_warnings", record_warnings)
     tasks = (TaskSpec("crowding", 3, class_names=("1", "2", "3+")),)
     spec, path = msgspec.structs.replace(SMALL_SPEC, tasks=tasks), tmp_path / "gate.npz"
     async with run_embedded_replica(tmp_path, spec=spec) as replica:
-        model = replica.model
-        write_dataset(path, model.spec, label_random_inputs(model, model.initialize_weights(1)))
-        await run_command(replica, "gate-data", path)
-        with monkeypatch.context() as patch:
-            patch.setattr(NewBlobs, "add_blob", add_blob_as_0_2_0)
-            await run_command(replica, "rollback", 1)
+        await store_gate_data_as_0_2_0(replica, path, monkeypatch)
         expected = await wait_until_async(lambda: warnings.get(2))
         monkeypatch.setattr(ManifestHistory, "iterate_manifests", skip_expired_manifests)
         await run_command(replica, "rollback", 1)

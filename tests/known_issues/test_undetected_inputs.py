@@ -9,10 +9,10 @@ from mirabel.common.errors import InputError
 from mirabel.learning.fitting.anchoring import anchor_model
 from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
 from mirabel.learning.model import scales
-from mirabel.learning.model.model import Model, load_model
-from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.model import Model
 from mirabel.learning.runtime import torch_scales
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from tests.learning.test_ambiguous_datasets import write_comparing_model
 from tests.learning.test_hidden_control_flow import INPUTS, create_backbone
 from tests.learning.test_mask_columns import read_column
 from tests.support.known_issues import mark_known_issue
@@ -65,15 +65,7 @@ def test_pass_that_is_imprecise_in_bfloat16_runs_in_float32(monkeypatch):
 
 @mark_known_issue("the trial conversion to UINT8 clips standardised pixels, so FP32 seems better")
 def test_standardised_floats_do_not_confirm_a_datatype(tmp_path):
-    """`door` compares two pixels, which no offset or scale changes."""
-    tasks = (TaskSpec("door", 2), TaskSpec("light", 4))
-    model = load_model(ModelSpec(tasks, input_shape=(8, 8), input_datatype="UINT8"))
-    weights = {
-        name: np.eye(*tensor.shape, dtype=np.float32) if tensor.ndim == 2 else 0 * tensor
-        for name, tensor in model.initialize_weights(0).items()
-    }
-    weights["layers.0.weight"][:2, :2] = [[1, -1], [-1, 1]]
-    (tmp_path / "model").write_bytes(model.serialize_version(weights))
+    write_comparing_model(tmp_path / "model")
     pixels = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(np.float32)
     inputs = (pixels - pixels.mean()) / pixels.std()
     labels = (inputs[:, 0, 1] > inputs[:, 0, 0]).astype(int)

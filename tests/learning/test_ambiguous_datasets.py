@@ -255,8 +255,7 @@ def test_a_first_row_without_an_image_does_not_become_the_header(tmp_path, title
         read_dataset(tmp_path, DatasetOptions(image_shape=(2, 2)))
 
 
-@pytest.mark.parametrize("scale", [1 / 255, 4, 16, 257])
-def test_floats_on_another_scale_do_not_confirm_a_datatype(tmp_path, scale):
+def write_comparing_model(path):
     """`door` compares two pixels, which no scale changes, but rounding and clipping do."""
     tasks = (TaskSpec("door", 2), TaskSpec("light", 4))
     model = load_model(ModelSpec(tasks, input_shape=(8, 8), input_datatype="UINT8"))
@@ -265,7 +264,12 @@ def test_floats_on_another_scale_do_not_confirm_a_datatype(tmp_path, scale):
         for name, tensor in model.initialize_weights(0).items()
     }
     weights["layers.0.weight"][:2, :2] = [[1, -1], [-1, 1]]
-    (tmp_path / "model").write_bytes(model.serialize_version(weights))
+    path.write_bytes(model.serialize_version(weights))
+
+
+@pytest.mark.parametrize("scale", [1 / 255, 4, 16, 257])
+def test_floats_on_another_scale_do_not_confirm_a_datatype(tmp_path, scale):
+    write_comparing_model(tmp_path / "model")
     inputs = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(np.float32) * scale
     inputs[::20, 7, 7] += 2
     labels = (inputs[:, 0, 1] > inputs[:, 0, 0]).astype(int)
