@@ -102,13 +102,14 @@ def test_few_scenes_move_no_box_since_its_label_filter_needs_a_view():
     assert bus.selector.requested_variant is None
 
 
-def test_drift_that_only_labels_show_has_no_signature_that_normal_frames_match():
+@pytest.mark.parametrize("rear", ["day", "night"])
+def test_drift_that_only_labels_show_has_no_signature_that_other_frames_match(rear):
     bus = Bus(offers=())
     bus.start_version(input_reference=create_reference("haze"))
-    bus.run(60, "day", labelled=(FRONT, REAR))
-    bus.run(20, "tilt", labelled=(FRONT, REAR))
-    focus = bus.selector.get_focus()
-    assert (focus.is_alarmed, focus.drifted_cameras, focus.signature) == (True, (), b"")
+    bus.run(60, "day", labelled=(FRONT,))
+    bus.run(20, "tilt", rear, (FRONT,))
+    assert bus.selector.alarms.list_labelled_tasks() == (0,)
+    assert bus.selector.get_focus().signature == b""
 
 
 def test_founder_moves_only_the_camera_whose_labels_alarmed():

@@ -372,7 +372,7 @@ class VariantSelector:
         if self._requested is not None:
             return
         # A move without a trial needs a certain alarm, since no trial may follow to undo it.
-        certain = {task for task in alarmed if self.alarms.detectors[task].score >= CERTAIN_SCORE}
+        certain = self._list_certain_tasks()
         if self.variant != STABLE and not certain <= self.task_indices:
             for camera in self._list_labelled_cameras(certain - self.task_indices):
                 self.inputs.overrule_camera(camera, self.variant)
@@ -744,6 +744,10 @@ class VariantSelector:
     def _list_alarmed_tasks(self) -> frozenset[int]:
         return self.alarms.input_tasks.union(self.alarms.list_labelled_tasks())
 
+    def _list_certain_tasks(self) -> set[int]:
+        alarmed = self.alarms.list_labelled_tasks()
+        return {task for task in alarmed if self.alarms.detectors[task].score >= CERTAIN_SCORE}
+
     def _list_confirmed_cameras(self) -> list[int]:
         """Return the cameras whose inputs are clearly still those of the served variant."""
         confirmed = (key for key, camera in self._cameras.items() if camera.is_confirmed)
@@ -755,6 +759,11 @@ class VariantSelector:
             self._alarmed_cameras or self._list_confirmed_cameras() or self._select_cameras(tasks)
         )
         cameras = [self._cameras[key] for key in keys]
+        # Another camera's frames do not describe a drift that only labels show.
+        certain = self._list_certain_tasks()
+        labelled = self._list_labelled_cameras(certain) if self._alarmed_cameras else []
+        if labelled and not any(camera.has_changed_frames for camera in labelled):
+            cameras = labelled
         # A normal view that is unlike the gate's would draw other boxes' clean cameras.
         rows = [
             x.view.statistics for x in cameras if x.view and not self.inputs.is_unusual_normal(x)
