@@ -26,6 +26,17 @@ fallback for a missing file moved the position forward. Independent tests (a mod
 | Draw undrawn labels first in every step | A box that lacks compute would ignore the task weights. Only the last samples of the credit go to them |
 | For scales, take an undrawn frame from each stratum | Strata are sorted by count, so a crowd's class filled 80% of a batch, against a limit of 45%. Replacing only frames with the same categories took 19 steps in place of 12 |
 
+## Costs
+
+| Simulator, 30 boxes: bad answers, % | Before | After |
+| --- | --- | --- |
+| `stadium_exit`, seeds 1 to 8 | 14.83, 13.84, 15.08, 16.22, 16.26, 14.18, 13.61, 13.24 | 15.90, 13.82, 14.84, 16.49, 16.27, 13.90, 14.02, 13.21 |
+| Their mean | 14.66 | 14.81 |
+| `scarce_labels`, seeds 1 to 3 | 17.97, 16.17, 17.24 | 17.85, 15.66, 16.88 |
+
+These seeds resolve no difference in `stadium_exit`. Tracking the undrawn labels first added 0.1 to 0.3 ms to each step. Counting labels without copying
+their rows repaid it: with a small model and 2,400 labels, a step took 577 to 739 us of CPU time before, and 484 to 648 us after (four alternating runs on shared cores).
+
 ## The test
 
 `tests/box/agent/test_label_faults.py` fails, kills or cuts the power at each file operation of the four processes, on a virtual clock.
