@@ -11,5 +11,5 @@ flag.
 
 **Test.** `test_lost_transport_packets_drop_frames_until_a_keyframe`.
 
-**Cost.** HLS segments that each restart the continuity counter lose their last frame or two. Damage that no container reports
+**Cost.** Damage that no container reports
 stays undetected.

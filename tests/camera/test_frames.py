@@ -68,13 +68,16 @@ def test_colour_range_and_matrix_are_applied(
 
 def test_orientation_message_applies_to_the_following_frames(tmp_path, monkeypatch):
     monkeypatch.setattr("mirabel.camera.source.STALE_AGE_S", 60.0)
-    with av.open(write_video(tmp_path / "clip.h264", 3)) as container:
+    with av.open(write_video(tmp_path / "clip.h264", 13)) as container:
         description = "h264_metadata=display_orientation=insert:rotate=90"
         insertion = av.bitstream.BitStreamFilterContext(description, container.streams.video[0])
         packets = [bytes(new) for packet in container.demux() for new in insertion.filter(packet)]
     (path := tmp_path / "turned.h264").write_bytes(b"".join(packets))
-    *_, frame = VideoSource(str(path), 5.0, print).generate_frames()
-    assert_frame_equals(frame, np.rot90(create_picture(2)))
+    path.write_bytes(path.read_bytes() + (tmp_path / "clip.h264").read_bytes())
+    frames = list(VideoSource(str(path), 5.0, print).generate_frames())
+    for index in range(13):
+        assert_frame_equals(frames[index], np.rot90(create_picture(index)))
+    assert_frame_equals(frames[14], create_picture(1))
 
 
 def convert_flat_frame(values, pixel_format, range_code, matrix_code=2, primaries_code=2):

@@ -122,3 +122,12 @@ def test_file_continues_after_its_video_moves_to_another_pid(tmp_path):
     ]
     (path := tmp_path / "clip.ts").write_bytes(b"".join(parts))
     assert list_intact_indices(path)[-10:] == list(range(170, 180))
+
+
+def test_segments_may_restart_their_continuity_counters(tmp_path):
+    for start in (0, 130):  # the opening reads 5 s ahead
+        write_numbered_video(tmp_path / f"{start}.ts", range(start, start + 130))
+    segments = "#EXTINF:5.2,\n0.ts\n#EXTINF:5.2,\n130.ts\n"
+    path = tmp_path / "video.m3u8"
+    path.write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:6\n{segments}#EXT-X-ENDLIST\n")
+    assert list_intact_indices(path) == list(range(260))

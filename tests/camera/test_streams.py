@@ -26,7 +26,7 @@ from tests.support.videos import (
     write_numbered_video,
 )
 
-pytestmark = pytest.mark.untimed
+pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 
 
 def read_frames(url, count, timeout_s=5.0):

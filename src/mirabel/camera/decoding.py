@@ -52,6 +52,7 @@ class FrameDecoder:
         self._loss_index: int | None = None  # of the last loss that no keyframe has followed
         self._dropped_count = 0  # of frames that were not yielded yet
         self._display_matrix: bytes | None = None
+        self._follows_keyframe = False  # one with no display matrix
 
     def decode_packet(
         self, packet: "av.Packet[av.VideoStream]", has_loss: bool
@@ -116,9 +117,7 @@ class FrameDecoder:
             # A gradual refresh begins here, so the previous one is complete.
             self._start_group(max(self._refresh_index, self._keyframe_index), index)
             self._refresh_index = index
-        # An orientation in the bitstream lasts until a keyframe, but only one picture has it.
-        if (matrix := picture.side_data.get("DISPLAYMATRIX")) or picture.key_frame:
-            self._display_matrix = bytes(matrix) if matrix else None
+        self._update_display_matrix(picture)
         if self._has_damage(index):
             if index >= self._keyframe_index:  # the rest of the group may come in any order
                 self._damaged_indices.add(self._keyframe_index)
@@ -140,6 +139,15 @@ class FrameDecoder:
         yield DecodedFrame(
             picture, self._timeline.position_s, is_discontinuous, self._display_matrix
         )
+
+    def _update_display_matrix(self, picture: av.VideoFrame) -> None:
+        """An orientation in the bitstream lasts until a keyframe, but only one picture has it."""
+        # FFmpeg's own H.264 filter writes it after the keyframe, so the next picture has it.
+        has_expired = self._follows_keyframe if self._context.name == "h264" else picture.key_frame
+        matrix = picture.side_data.get("DISPLAYMATRIX")
+        if matrix or has_expired:
+            self._display_matrix = bytes(matrix) if matrix else None
+        self._follows_keyframe = picture.key_frame and not matrix
 
     def _start_group(self, keyframe_index: int, index: int) -> None:
         """Count the frames before packet `index` that damage has left with no picture."""

@@ -64,7 +64,10 @@ class PacketReader:
         self._timeout_s = timeout_s and timeout_s + _TIMEOUT_MARGIN_S
         self._count_max = _STREAM_QUEUE_COUNT_MAX if is_live else _RECORDING_QUEUE_COUNT_MAX
         pattern = _LOSS_PATTERN
-        if container.format.name != "hls":  # whose segments may each restart the counter
+        self._is_playlist = container.format.name == "hls"
+        if self._is_playlist:
+            pattern += "|Stream ends prematurely"
+        else:
             pattern += f"|Continuity check failed for pid {stream.id} "
         if any(text.startswith(_NEW_PID_MESSAGE) for _, _, text in opening_records):
             pattern += "|Continuity check failed for pid 0 "  # where the file was spliced
@@ -138,6 +141,11 @@ class PacketReader:
     def _has_loss(self, records: LogRecords) -> bool:
         return any(self._loss_pattern.match(text) for _, _, text in records)
 
+    def _has_counter_restart(self, records: LogRecords) -> bool:
+        """Each HLS segment may restart the MPEG-TS counters, which FFmpeg takes for a loss."""
+        texts = [text for _, _, text in records if text.startswith("Continuity check failed")]
+        return self._is_playlist and bool(texts) and all(t.endswith(" got 0\n") for t in texts)
+
     def _run(self) -> None:
         with av.logging.Capture() as records, self._container:
             try:
@@ -164,7 +172,8 @@ class PacketReader:
                 offset = packet.pos
             now_s = time.monotonic()
             is_read_ahead = now_s - started_at_s < _READ_AHEAD_S
-            has_loss = packet.is_corrupt or self._has_loss(records)
+            is_corrupt = packet.is_corrupt and not self._has_counter_restart(records)
+            has_loss = is_corrupt or self._has_loss(records)
             has_loss |= is_read_ahead and self._has_opening_loss
             records.clear()
             # A parser returns a frame once the next has begun, so the loss may be in either.
