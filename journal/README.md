@@ -24,6 +24,7 @@ code of rejected options, and each entry names the commit that its patch applies
 | Detection is a small head on the shared feature map | [Detection](detection.md) |
 | A rollout is a canary that compares boxes, and a box enrolls itself | [Staged rollouts](staged-rollouts.md), [enrollment](enrollment.md) |
 | gRPC shares the box's event loop, and video is a client | [gRPC](grpc.md), [video](video-input.md) |
+| A variant needs evidence, a label needs a counted draw, and a vote names its disk | [Evidence](camera-evidence.md), [gaps](label-gaps.md), [incarnations](disk-incarnations.md), [what no change removes](fault-model-of-commits.md), [a short third update](short-third-update.md), [intact frames](relay-integrity.md) |
 | Stored data opens for ever, and only the previous release runs beside this one | [Compatibility](compatibility.md) |
 
 The other entries follow, by subject.

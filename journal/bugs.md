@@ -1,7 +1,7 @@
 # Notes on single bugs
 
 These were written for 0.4.0. Each says who found the bug, how it showed, its cause, its fix and its test. "Open" marks a bug with no fix, and
-"partly open" one whose fix leaves a case in the [known issues](../docs/known-issues.md).
+"partly open" one whose fix leaves a case in the [known issues](../README.md#known-issues).
 
 - [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
 - [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
@@ -366,3 +366,161 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [`//`, `%` and `atan2` were served wrongly (partly open)](bug-wrongly-exported-operators.md)
 - [An INT8 model with an integer `clamp` loses INT8 at the upgrade (open)](bug-clamp-cast-renames-ranges.md)
+
+## Fixed in 0.6.0
+
+A note says so where a part of its bug stays open.
+
+- [Errors of background tasks were fatal in some and lost in others](bug-background-task-errors.md)
+- [A routine `backup` deleted the intent of a failed `revoke`](bug-backup-forgets-failed-revocation.md)
+- [A black 16-bit colour PNG was refused](bug-black-16-bit-colour-png.md)
+- [A box at its monthly budget never installed a published model](bug-budget-never-saves-for-publish.md)
+- [A low budget gave a clean camera the night's variant](bug-budget-withholds-stable-model.md)
+- [A canary evicted a variant that a box served, although four numbers were free](bug-canary-evicts-variant-in-use.md)
+- [`mirabel check` passed any number of `after_gate` rejections](bug-checker-excuses-after-gate.md)
+- [P5 "held" in a run in which a trainer hung servers](bug-checker-holds-p5-beside-misses.md)
+- [`mirabel run` passed although no round was decided](bug-checker-passes-stalled-rounds.md)
+- [A drift that only labels show moved clean cameras too](bug-clean-camera-gets-tilt-variant.md)
+- [A commit counted a replaced credential's update](bug-close-counts-update-after-enroll.md)
+- [The check of `metadata.copy` compared memory with memory](bug-copy-check-reads-page-cache.md)
+- [A corrupt record lost the rest of its segment, unreported](bug-corrupt-label-record.md)
+- [Learning without labels harmed cameras that see one class](bug-crowd-alignment.md)
+- [A leader whose API port was cut froze the task weights](bug-cut-leader-freezes-task-weights.md)
+- [With one link between replicas cut, the closer dropped uploads that were progressing](bug-cut-link-hides-uploads.md)
+- [One flipped bit in the etcd leader's database kept every restarted replica out](bug-damaged-etcd-leader-blocks-joins.md)
+- [One flipped bit made a replica exit at every start, and stopped a restarting fleet](bug-damaged-file-stops-every-start.md)
+- [A flipped bit in the SQLite schema crashed a single replica](bug-damaged-sqlite-schema-crashes.md)
+- [The dashboard showed the cameras of a stopped box as `ok`](bug-dashboard-cameras-of-silent-box.md)
+- [A long camera name hid four columns, and badges had little contrast](bug-dashboard-hard-to-read.md)
+- [The card of a canary that had passed offered only its withdrawal](bug-dashboard-omits-promote.md)
+- [The dashboard had no warning for a dead gateway](bug-dashboard-omits-silent-gateway.md)
+- [The dashboard had no warning for a model with 93% errors](bug-dashboard-omits-worse-model.md)
+- [The dashboard's Withdraw aborted another rollout, and its card named the wrong version](bug-dashboard-withdraws-another-rollout.md)
+- [A restore with a drill's records undid a revocation](bug-drill-records-undo-revocation.md)
+- [A kill or a full disk lost the report of dropped labels](bug-drop-report-lost.md)
+- [A failed floor device stopped a box that had the current version](bug-failed-floor-device.md)
+- [A gateway on a slow link discarded its own transfers](bug-failover-discards-transfers.md)
+- [One replica with a fast clock deleted fresh manifests](bug-fast-clock-removes-manifests.md)
+- [Waiting labels were dropped from a log that was a fifth full of them](bug-few-waiting-labels-evicted.md)
+- [A failed first update lost every label at the next start](bug-first-update-loses-labels.md)
+- [Three tests of timing failed now and then on crowded cores](bug-flaky-timing-tests.md)
+- [A fork of etcd beside a lost disk could lose confirmed writes](bug-fork-beside-lost-disk.md)
+- [A box with a version floor kept expired frames](bug-frames-outlive-first-reply.md)
+- [A full disk on the operator's machine prevented a token's revocation](bug-full-disk-blocks-token-revocation.md)
+- [`gate-data` omitted the labels of a task that the next model adds](bug-gate-data-omits-new-task.md)
+- [Gate data with night frames kept the night's variant by day](bug-gate-data-pins-variant.md)
+- [A stolen gateway could send its boxes any model or `ca.pem`](bug-gateway-forges-models.md)
+- [A gateway kept 35 kB for each ended stream](bug-gateway-keeps-ended-streams.md)
+- [A gateway never returned to its preferred replica](bug-gateway-never-returns.md)
+- [The load generator reported a late box's lost requests as unreachable](bug-generator-hides-lost-requests.md)
+- [Metadata over 16 KiB ended a connection, whatever the limit](bug-grpc-large-metadata.md)
+- [An unsupported gRPC encoding got the wrong status](bug-grpc-unknown-encoding.md)
+- [A label post over HTTP/2 got status 200 and stored nothing](bug-http2-request-gets-200.md)
+- [Idle gRPC streams filled a box's memory](bug-idle-streams-fill-memory.md)
+- [`fit --image-size` wrote a detection model that could not answer](bug-image-size-keeps-feature-map.md)
+- [At night, INT8 features were over 20% from float32's](bug-int8-features-at-night.md)
+- [Positions repeated after the label log was deleted](bug-label-positions-repeat.md)
+- [A flipped bit in the stored update lost or repeated labels](bug-label-range-has-no-checksum.md)
+- [A Label Studio task with two annotations failed the export](bug-label-studio-second-annotation.md)
+- [Label Studio's portrait photographs were refused](bug-label-studio-turned-images.md)
+- [Labels of mistakes alone put healthy boxes on a worse variant](bug-labels-of-mistakes-found-a-variant.md)
+- [A variant for one task answered the camera's other task](bug-labels-of-one-task-move-another.md)
+- [No number could restore a backup after `--first-version 10^12`](bug-largest-first-version.md)
+- [Late labels that founded a variant moved the box's cameras to it](bug-late-labels-move-cameras.md)
+- [Three boxes with late labels never trained them in one round](bug-late-labels-never-meet.md)
+- [Late labels of another drift trained the present drift's variant](bug-late-labels-train-present-variant.md)
+- [A COCO file that is a symbolic link lost its images](bug-linked-coco-file.md)
+- [A class that was drawn with masks was never learned](bug-masks-read-as-crowds.md)
+- [A deeply nested join got 500](bug-nested-join-is-server-error.md)
+- [One box's reports discarded those of all others](bug-nested-report-discards-batch.md)
+- [One stored report made restarted replicas forget every parked box](bug-nested-report-erases-parked-boxes.md)
+- [A new camera's first frames got the night's variant](bug-new-camera-starts-on-variant.md)
+- [The night's variant answered fog](bug-night-variant-answers-fog.md)
+- [`MirabelNoCommit` fired on a healthy fleet without labels](bug-no-commit-alert-on-idle-fleet.md)
+- [A gateway or replica did not start without a writable /tmp](bug-nodes-need-tmp.md)
+- [The `backup` of 0.4.0 omitted state of upgraded replicas](bug-old-backup-command-drops-state.md)
+- [After the replicas' upgrade, a box of 0.4.0 on a slow uplink lost every label](bug-old-box-on-slow-uplink.md)
+- [Boxes of 0.4.0 founded variants that they could not serve](bug-old-boxes-get-high-variant-numbers.md)
+- [The holder of the old secret kept access after its rotation](bug-old-secret-outlasts-rotation.md)
+- [A restored replica's first vote erased the memory that should have exposed it](bug-old-vote-erases-memory.md)
+- [One box's step of a task's head was public](bug-one-box-trains-a-public-head.md)
+- [Labels of one class collapsed a public variant](bug-one-class-labels.md)
+- [A stolen operator's credential blocked its own rotation](bug-operator-cancels-its-rotation.md)
+- [One oversized message ended a gRPC stream](bug-oversized-message-ends-stream.md)
+- [A parked box with no coverage kept its frames for another day](bug-parked-box-keeps-frames.md)
+- [A box that could not install a version kept the night's variant by day](bug-pending-version-pins-variant.md)
+- [A PNG with a damaged palette or orientation got an answer](bug-png-chunk-checksums.md)
+- [After a power cut, a repeated post counted twice](bug-power-cut-repeats-label.md)
+- [Adding `progress_dir` with the upgrade made intact disks look lost](bug-progress-dir-hides-old-log.md)
+- [The promise check excused late replies that the product could have caused](bug-promise-check-excuses-own-stalls.md)
+- [The README gave the good runs without the bad ones](bug-readme-omits-bad-runs.md)
+- [A restart gave normal cameras the variant of late labels](bug-reboot-moves-cameras-to-late-variant.md)
+- [A short outage of the second record's device voided its proof](bug-record-outage-voids-the-proof.md)
+- [The relay answered pictures that lacked their reference](bug-relay-answers-without-reference.md)
+- [The relay exited at a colour matrix that FFmpeg's scaler lacks](bug-relay-colour-matrix.md)
+- [The relay answered damaged H.265 frames](bug-relay-damaged-h265.md)
+- [The relay exited if its box did not yet have its task](bug-relay-exits-before-its-task.md)
+- [The relay exited for good when a live MP4 stream was interrupted](bug-relay-exits-on-live-mp4.md)
+- [The relay exited while its TLS box was down behind a proxy](bug-relay-exits-while-tls-box-is-down.md)
+- [The relay ignored a grey video's range, and turned only keyframes](bug-relay-grey-range-and-orientation.md)
+- [The relay's unit did not lift the journal's rate limit](bug-relay-journal-limit.md)
+- [Live HLS lost 80% of the requested frames](bug-relay-live-hls.md)
+- [The relay played some files at under half speed](bug-relay-mistimes-files.md)
+- [The manual's encoding changed a camera's password](bug-relay-percent-in-password.md)
+- [`--source-ca-file` did not reach a playlist's segments](bug-relay-playlist-ignores-ca-file.md)
+- [A gateway logged that a body had two readers](bug-relay-reads-body-twice.md)
+- [The relay repeated a file at an HTTP URL, unpaced](bug-relay-repeats-http-file.md)
+- [The relay went silent when its video moved to another PID](bug-relay-silent-after-new-pid.md)
+- [The relay sent frames that were seconds old, under the present time](bug-relay-stale-frames.md)
+- [A camera that confirms TCP with a UDP transport never played](bug-relay-udp-only-camera.md)
+- [Frames vanished from the relay with no count](bug-relay-uncounted-frames.md)
+- [A camera's password and frames passed through `http_proxy`](bug-relay-uses-http-proxy.md)
+- [A machine that was replaced while it had no network forked the fleet](bug-replaced-machine-forks-the-fleet.md)
+- [A replaced operator's credential still committed a model](bug-replaced-operator-commits.md)
+- [A run's report gave a maximum latency under the deadline beside late replies](bug-report-latency-omits-refusals.md)
+- [A hung disk silenced a box that still served](bug-reports-wait-for-the-disk.md)
+- [A restore and a secret's rotation locked out a parked box](bug-restore-and-rotation-strand-box.md)
+- [After a restore, a revoked token's unlisted boxes joined again](bug-restore-hides-tokens-boxes.md)
+- [A restore from a copy of the directory lowered the version](bug-restore-ignores-other-restore.md)
+- [A restore from a copy of the directory revived a retired secret](bug-restore-revives-retired-secret.md)
+- [A restore gave a later box a model from before a small step](bug-restore-shows-small-step.md)
+- [A restore and `up` undid `small-steps off`](bug-restore-turns-small-steps-on.md)
+- [A resumed upload got 202 although one replica alone held it](bug-resumed-upload-has-one-copy.md)
+- [A rotation issued a revoked gateway a new key](bug-revoked-gateway-gets-new-key.md)
+- [A rollback brought back a canary that had been withdrawn](bug-rollback-revives-canary.md)
+- [`rollout advance` gave every box a model that `promote` had refused](bug-rollout-completes-without-check.md)
+- [A rollout completed although its new task was wrong on every label](bug-rollout-ignores-new-task.md)
+- [The runbook's rotation locked out every box at `retire`](bug-rotation-issues-old-key-credentials.md)
+- [With one cut link, two replicas preempted each other's seeds](bug-seeds-preempt-each-other.md)
+- [One slow clock deleted frames that were seconds old](bug-slow-clock-deletes-frames.md)
+- [A box with a floor exited in a loop on a version that was too slow](bug-slow-floor-version-exits.md)
+- [`small-steps on` ended an image's token for good](bug-small-steps-strand-token.md)
+- [Other local users could read single boxes' updates](bug-spool-is-readable.md)
+- [A rollout's 1% stage reached 42% of the boxes](bug-stage-exceeds-its-share.md)
+- [One stalled gRPC call ended the others on its connection](bug-stalled-call-ends-connection.md)
+- [`status` did not name an interrupted `rotate operator`](bug-status-omits-interrupted-rotation.md)
+- [A running box never used its new credential](bug-stream-keeps-old-credential.md)
+- [A stream's refusal of a large or compressed request had no id](bug-stream-refusal-without-id.md)
+- [Street lamps tied the night's variant to the next drift](bug-street-lamps-pin-variant.md)
+- [`backup` saved nothing from a survivor that lacked only the newest model](bug-survivor-gives-no-backup.md)
+- [`tag` gave a box of 0.4.0 a detection canary](bug-tag-gives-old-box-detection.md)
+- [With a damaged task history, labels could train another task](bug-task-history-lost.md)
+- [After one pause, a TLS box answered nothing while the load lasted](bug-tls-box-never-recovers.md)
+- [A token from before `rotate authority` still enrolled boxes](bug-token-outlasts-authority.md)
+- [After a restore, a token's holder could take a parked box's id](bug-token-takes-lost-id.md)
+- [One camera's trial kept another on the stable model at night](bug-trial-pins-other-camera.md)
+- [Every fourth round took all drifted boxes off their variant](bug-turn-leaves-variant-untrained.md)
+- [Labels were used up by an update that never drew them](bug-undrawn-labels-used-up.md)
+- [A repeated `join` that reached no server exited with 0](bug-unreached-join-succeeds.md)
+- [One read error lost a segment's labels](bug-unread-labels-count-as-used.md)
+- [An unread log stopped a box's agent and a replica](bug-unread-log-blocks-nodes.md)
+- [An unread gRPC stream kept a rollback from a box](bug-unread-stream-blocks-swap.md)
+- [Three ways to start a box ended in a traceback](bug-unusual-launch.md)
+- [Three disk faults in turn lost 512 of 802 manifests](bug-unverified-files-count-as-copies.md)
+- [Shadows kept the night's variant all day](bug-variant-stays-under-shadows.md)
+- [A box waited for a verdict for ever](bug-verdict-wait-has-no-bound.md)
+- [`versions` listed a canary with the stable model's accuracy](bug-versions-omits-canary-accuracy.md)
+- [After every replica had restarted, nothing contradicted a wrong `trust-disk`](bug-votes-forgotten-at-restart.md)
+- [A 16-bit TIFF in which zero is white was read as its negative](bug-white-is-zero-tiff.md)
+- [A box began to serve a model 17 s after its rollback](bug-withdrawn-model-installed-later.md)
+- [A zero update made a step of two boxes look like one of three](bug-zero-update-hides-small-step.md)

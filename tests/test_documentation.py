@@ -44,7 +44,7 @@ def test_relative_links_of_the_manual_resolve():
     assert broken == []
 
 
-def test_known_issues_page_names_exactly_the_expected_failures():
-    page = (ROOT / "docs/known-issues.md").read_text()
+def test_known_issues_name_exactly_the_expected_failures():
+    page = (ROOT / "README.md").read_text().partition("## Known issues")[2]
     source = "".join(path.read_text() for path in TESTS_DIRECTORY.glob("known_issues/*.py"))
     assert set(re.findall(r"`(test_\w+)`", page)) == set(re.findall(r"def (test_\w+)", source))
