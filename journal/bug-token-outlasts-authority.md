@@ -8,6 +8,6 @@
 
 **Fix:** A token stores the ids of the authorities at its creation, and ends once another signs.
 
-**Cost:** A token of 0.5.0 gets those ids only when it is renewed.
+**Cost:** A token of 0.5.0 has no such ids; see [its own entry](bug-older-token-outlasts-authority.md).
 
 **Test:** `tests/security/test_joins.py::test_token_ends_when_a_later_authority_signs`

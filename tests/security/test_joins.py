@@ -319,6 +319,50 @@ async def test_box_that_its_tokens_revocation_listed_returns_after_a_restore(fle
     assert await fleet.read_version("a") > 1
 
 
+def erase_revocation_versions(layout):
+    """Leave the records as release 0.5.0 or an interrupted command does."""
+    directory = layout.operator_config_file.with_name("join-token-revocation-versions")
+    shutil.rmtree(directory, ignore_errors=True)
+
+
+@pytest.mark.parametrize("has_version", [True, False])
+async def test_box_that_its_tokens_revocation_listed_returns_after_two_restores(fleet, has_version):
+    token_id, backup_file = await fleet.create_token(), fleet.directory / "backup.zip"
+    await asyncio.to_thread(write_backup, fleet.replica.operator, backup_file)
+    await fleet.join_box("a")
+    await fleet.run_command("join-token", "--revoke", token_id)
+    if not has_version:
+        erase_revocation_versions(fleet.replica.layout)
+    for first_version in (1000, 2000):
+        await restore_replica(fleet.replica, backup_file, first_version)
+    await fleet.join_box("a")
+    assert await fleet.read_version("a") == 2000
+
+
+@pytest.mark.parametrize("has_version", [True, False])
+@pytest.mark.parametrize("is_revoked_in_copy", [True, False])
+async def test_restore_in_an_older_copy_readmits_no_unlisted_box(
+    fleet, has_version, is_revoked_in_copy
+):
+    layout, backup_file = fleet.replica.layout, fleet.directory / "backup.zip"
+    [config_file] = layout.list_config_files("coordinator")
+    older_config = config_file.read_bytes()
+    token_id = await join_after_backup_and_restore(fleet, "thief")
+    await fleet.run_command("join-token", "--revoke", token_id)
+    if not has_version:
+        erase_revocation_versions(layout)
+    other = FleetLayout(fleet.directory / "other")
+    for name in ("operator", "nodes"):
+        shutil.copytree(layout.directory / name, other.directory / name)
+    config_file.write_bytes(older_config)
+    for path in (layout if not is_revoked_in_copy else other).directory.glob("operator/*revo*"):
+        shutil.rmtree(path)
+    import_records(layout, other, backup_file)
+    await restore_replica(fleet.replica, backup_file, 2_000_000_000)
+    with pytest.raises(OperationError, match="was revoked after a restore"):
+        await fleet.join_box("thief")
+
+
 async def test_earlier_join_takes_its_id_back_after_a_restore(fleet):
     await fleet.renew_token(await join_after_backup_and_restore(fleet, "a"), 3)
     await fleet.join_box("a", "other")
@@ -372,6 +416,42 @@ async def test_token_ends_when_a_later_authority_signs(fleet):
     for command in (fleet.join_box("b"), fleet.renew_token(older_id)):
         with pytest.raises(OperationError, match="is revoked"):
             await command
+
+
+async def test_token_of_0_5_0_ends_when_a_later_authority_signs(fleet, monkeypatch):
+    layout = fleet.replica.layout
+
+    async def rotate_authority(*steps):
+        for step in steps:
+            rotation.rotate_authority(layout, step)
+        await fleet.restart_replica()
+
+    with monkeypatch.context() as patch:  # as that release creates an authority and a token
+        patch.setattr("mirabel.security.certificates.ATTESTING_UNIT", None)
+        patch.setattr("mirabel.cluster.join_tokens.list_key_ids", lambda _: ())
+        patch.setattr(joins, "read_authority_ids", lambda _: ())
+        await rotate_authority("add", "promote", "retire")
+        token_id = await fleet.create_token()
+    for step, state in (("add", "valid"), ("promote", "revoked"), ("retire", "revoked")):
+        await rotate_authority(step)
+        assert (await fleet.read_token(token_id))["state"] == state
+    older = read_join_token(fleet.token_file)
+    token = JoinToken(layout.ca_file.read_text(), older.template, older.id, older.secret)
+    fleet.token_file.write_text(encode_join_token(token))
+    for command in (fleet.join_box("a"), fleet.renew_token(token_id)):
+        with pytest.raises(OperationError, match="is revoked"):
+            await command
+
+
+async def test_restore_does_not_end_a_token_of_a_directory_without_the_authority(
+    fleet, monkeypatch
+):
+    backup_file = fleet.directory / "backup.zip"
+    await asyncio.to_thread(write_backup, fleet.replica.operator, backup_file)
+    monkeypatch.setattr("mirabel.cluster.join_tokens.list_key_ids", lambda _: ())
+    token_id = await fleet.create_token()
+    await restore_replica(fleet.replica, backup_file)
+    assert (await fleet.read_token(token_id))["state"] == "suspended"
 
 
 async def test_renewal_accepts_small_steps_for_an_existing_token(fleet):

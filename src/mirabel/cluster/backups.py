@@ -200,9 +200,7 @@ def prepare_restore(
         intents = set(IntentLog(layout.operator_config_file).read_intents().values())
         index = _merge_identities(layout, first_config, records, intents, index)
         index = _apply_box_intents(intents, index, first_version)
-        index = _merge_join_tokens(
-            records, index, max(first_config.restored_version, index.fleet_revision[0])
-        )
+        index = _merge_join_tokens(records, index, max(previous, index.fleet_revision[0]))
         index = _merge_small_steps(first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
             backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
@@ -253,11 +251,17 @@ def _merge_known_tasks(records: ChangeRecords, index: BackupIndex) -> BackupInde
 def _merge_join_tokens(
     records: ChangeRecords, index: BackupIndex, restored_version: int
 ) -> BackupIndex:
-    """Disk images may have a token that was created after the backup, or revoked since."""
+    """Disk images may have a token that was created after the backup, or revoked since.
+
+    `restored_version` is that of the last known restore. A revocation with no version is recorded
+    with it, so that a later restore does not take this one for an earlier event.
+    """
     tokens = {TOKENS_PREFIX + key: item for key, item in records.read_tokens().items()}
     tokens |= index.join_tokens
-    for key in tokens.keys() & {TOKENS_PREFIX + key for key in records.read_revoked_token_ids()}:
-        tokens[key] = tokens[key].mark_revoked(restored_version)
+    for token_id, version in records.read_token_revocations(restored_version).items():
+        records.write_token_revocation(token_id, version)
+        if (key := TOKENS_PREFIX + token_id) in tokens:
+            tokens[key] = tokens[key].mark_revoked(version)
     return replace(index, join_tokens=tokens)
 
 

@@ -31,6 +31,7 @@ class ChangeRecords:
         self._generation_directory = operator_config_file.with_name("generations")
         self._box_directory = operator_config_file.with_name("boxes")
         self._directory = operator_config_file.parent
+        self._revocation_directory = self._directory / "join-token-revocation-versions"
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
         self._lock_file = operator_config_file.with_name(".records.lock")
 
@@ -54,8 +55,8 @@ class ChangeRecords:
                 self.write_generation(role, generation + is_drill)
         for token_id, token in other.read_tokens().items():
             self.write_token(token_id, token)
-        for token_id in other.read_revoked_token_ids():
-            self.write_token_revocation(token_id)
+        for token_id, version in other.read_token_revocations(max(numbers)).items():
+            self.write_token_revocation(token_id, version)
         if tasks := other.read_tasks():
             self.write_tasks(tasks)
         if (time_s := other.read_small_steps_time_s()) > self.read_small_steps_time_s():
@@ -104,11 +105,21 @@ class ChangeRecords:
     def read_tokens(self) -> dict[str, StoredToken]:
         return _read_directory(self._directory / "join-tokens", StoredToken)
 
-    def write_token_revocation(self, token_id: str) -> None:
+    def write_token_revocation(self, token_id: str, restored_version: int | None = None) -> None:
+        """`restored_version` is that of the last restore before the revocation, if it is known."""
         _write_json(self._directory / "revoked-join-tokens" / token_id, True)
+        if restored_version is not None:  # in a file of its own, which release 0.5.0 ignores
+            with self._lock_records():
+                _advance_generation(self._revocation_directory / token_id, restored_version)
 
-    def read_revoked_token_ids(self) -> set[str]:
-        return set(_read_directory(self._directory / "revoked-join-tokens", bool))
+    def read_token_revocations(self, default_version: int) -> dict[str, int]:
+        """Return the `restored_version` of each revoked token, by its id.
+
+        One that release 0.5.0 or an interrupted command recorded gets `default_version`.
+        """
+        versions = _read_directory(self._revocation_directory, int)
+        token_ids = _read_directory(self._directory / "revoked-join-tokens", bool)
+        return dict.fromkeys(token_ids, default_version) | versions
 
     def write_retired_key(self, kind: KeyKind, key_id: str) -> None:
         _write_json(self._directory / "retired-keys" / kind / key_id, time.time())

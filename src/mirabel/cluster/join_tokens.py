@@ -65,7 +65,7 @@ def create_token(
         tags=summary.tags,
         accepts_small_steps=accepts_small_steps,
         restored_version=0,  # so that any restore suspends it
-        authority_ids=authority_ids,
+        authority_ids=summary.authority_ids or authority_ids,
     )
     with warn_if_unrecorded(f"join token {token.id}"):
         ChangeRecords(client.config_file).write_token(token.id, record)
@@ -87,9 +87,13 @@ def renew_token(
 def revoke_token(client: OperatorClient, token_id: str) -> TokenSummary:
     """It is recorded first, so a restore applies it even if the command does not finish."""
     _check_token_id(token_id)
+    records = ChangeRecords(client.config_file)
     with warn_if_unrecorded(f"join token {token_id}"):
-        ChangeRecords(client.config_file).write_token_revocation(token_id)
-    return _send_command(client, token_id, "revoke")
+        records.write_token_revocation(token_id)
+    summary = _send_command(client, token_id, "revoke")
+    with contextlib.suppress(OSError):  # a restore then assumes the highest version that it knows
+        records.write_token_revocation(token_id, summary.revoked_restored_version)
+    return summary
 
 
 def list_tokens(client: OperatorClient) -> list[TokenSummary]:

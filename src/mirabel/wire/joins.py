@@ -53,3 +53,6 @@ class TokenSummary(Message, frozen=True, kw_only=True):
     expires_at: str  # RFC 3339, by the replicas' clocks
     tags: dict[str, str]
     box_ids: list[str]  # those that joined with it
+    # For the directory's records. A replica of 0.5.0 sends neither.
+    authority_ids: tuple[str, ...] = ()  # that the fleet trusted at its creation
+    revoked_restored_version: int | None = None  # of the last restore before its revocation

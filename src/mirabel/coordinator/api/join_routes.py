@@ -111,7 +111,7 @@ class JoinRoutes:
                 raise RequestError(404, "unknown_token", f"the fleet has no join token {token_id}")
             if command == "revoke":
                 return old.mark_revoked(self._node.config.restored_version)
-            if old.has_ended(self._joins.authority_ids):
+            if old.has_ended(self._joins.authorities):
                 raise CommandRefusedError(f"join token {token_id} is revoked; create another")
             return self._renew_token(request, old)
 
@@ -129,7 +129,7 @@ class JoinRoutes:
             expires_at_s=expires_at_s,
             tags=BoxEntry().update_tags("a box", parse_tags(query.getall("tag", []))).tags,
             accepts_small_steps=_parse_acceptance(request),
-            authority_ids=tuple(sorted({*authority_ids, *self._joins.authority_ids})),
+            authority_ids=tuple(sorted({*authority_ids, *self._joins.authorities.ids})),
             restored_version=self._node.config.restored_version,
         )
 
@@ -146,7 +146,7 @@ class JoinRoutes:
             expires_at_s=expires_at_s,
             restored_version=self._node.config.restored_version,
             accepts_small_steps=old.accepts_small_steps or _parse_acceptance(request),
-            authority_ids=old.authority_ids or self._joins.authority_ids,
+            authority_ids=old.authority_ids or self._joins.authorities.ids,
             renewal_count=old.renewal_count + 1,
             last_command_id=precondition.command_id,
         )
@@ -160,7 +160,7 @@ class JoinRoutes:
         has_small_steps = await self._has_small_steps()
 
         def get_state(token: StoredToken) -> TokenState:
-            state = token.get_state(self._node.config.restored_version, self._joins.authority_ids)
+            state = token.get_state(self._node.config.restored_version, self._joins.authorities)
             is_blocked = state == "valid" and has_small_steps and not token.accepts_small_steps
             return "suspended" if is_blocked else state
 
@@ -172,6 +172,10 @@ class JoinRoutes:
                 expires_at=format_time(datetime.fromtimestamp(token.expires_at_s, UTC)),
                 tags=token.tags,
                 box_ids=sorted(box_ids[token_id]),
+                authority_ids=token.authority_ids,
+                revoked_restored_version=(
+                    token.revoked_restored_version if token.is_revoked else None
+                ),
             )
             for token_id, token in sorted(tokens.items(), key=lambda item: item[1].expires_at_s)
         ]

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +17,11 @@ from mirabel.wire.joins import TokenState
 TOKENS_PREFIX = "v1/join-tokens/"
 
 
+class Authorities(NamedTuple):
+    ids: tuple[str, ...]  # from `read_authority_ids`
+    is_attesting: bool  # the first one is, so it is later than every token of release 0.5.0
+
+
 class StoredToken(Message, frozen=True, kw_only=True):
     secret_hash: str
     remaining_uses: int
@@ -29,20 +34,20 @@ class StoredToken(Message, frozen=True, kw_only=True):
     last_command_id: int | None = None
     # Of the last restore before its revocation, which listed only the boxes in that store.
     revoked_restored_version: int = 0
-    authority_ids: tuple[str, ...] = ()  # that the fleet trusted at its creation
+    authority_ids: tuple[str, ...] = ()  # that the fleet trusted at its creation; empty in 0.5.0
 
     def mark_revoked(self, restored_version: int) -> Self:
         if self.is_revoked:
             return self
         return replace(self, is_revoked=True, revoked_restored_version=restored_version)
 
-    def has_ended(self, authority_ids: tuple[str, ...]) -> bool:
-        """It ends when a later authority signs. `authority_ids` is from `read_authority_ids`."""
-        is_checked = bool(self.authority_ids and authority_ids)
-        return self.is_revoked or (is_checked and authority_ids[0] not in self.authority_ids)
+    def has_ended(self, authorities: Authorities) -> bool:
+        """It ends when a later authority signs."""
+        is_checked = bool(authorities.ids and (self.authority_ids or authorities.is_attesting))
+        return self.is_revoked or (is_checked and authorities.ids[0] not in self.authority_ids)
 
-    def get_state(self, restored_version: int, authority_ids: tuple[str, ...]) -> TokenState:
-        if self.has_ended(authority_ids):
+    def get_state(self, restored_version: int, authorities: Authorities) -> TokenState:
+        if self.has_ended(authorities):
             return "revoked"
         if not self.remaining_uses:
             return "exhausted"

@@ -21,6 +21,7 @@ from mirabel.coordinator.fleet.access import compute_next_generation
 from mirabel.coordinator.fleet.box_commands import BoxCommands
 from mirabel.coordinator.fleet.join_tokens import (
     TOKENS_PREFIX,
+    Authorities,
     StoredToken,
     read_authority_ids,
     read_token,
@@ -59,7 +60,7 @@ class JoinService:
         signer = tls and AttestationSigner.load(tls.certificate_file, tls.key_file)
         claims = compute_digest((self._ca_pem or "").encode()).encode()
         self._attestation = signer.sign_claims("authorities", claims) if signer else b""
-        self.authority_ids = read_authority_ids(tls)
+        self.authorities = Authorities(read_authority_ids(tls), is_attesting=bool(signer))
         # Joins conflict on their token's key. This also bounds what strangers ask of the store.
         self._lock = asyncio.Lock()
 
@@ -157,7 +158,7 @@ class JoinService:
         token, revision = await read_token(self._store, request.token_id)
         if not (token and hmac.compare_digest(token.secret_hash, hash_key(request.token_secret))):
             raise AuthenticationError(f"the fleet has no join token {request.token_id}")
-        if (state := token.get_state(self._restored_version, self.authority_ids)) != "valid":
+        if (state := token.get_state(self._restored_version, self.authorities)) != "valid":
             remedy = "; see `mirabel join-token --renew`" * (state != "revoked")
             raise RequestError(403, state, f"join token {request.token_id} is {state}{remedy}")
         if not token.accepts_small_steps and await self._has_small_steps():
