@@ -103,3 +103,15 @@ def test_ca_file_applies_to_the_segments_of_a_playlist(tmp_path, is_trusted):
             with pytest.raises(_ReportedError, match="--source-ca-file"):
                 next(source.generate_frames())
     assert bool(paths) == is_trusted
+
+
+def test_segments_are_relative_to_the_redirected_playlist(tmp_path):
+    (directory := tmp_path / "door").mkdir()
+    write_numbered_video(directory / "0.ts", range(5))
+    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,\n0.ts\n#EXT-X-ENDLIST\n"
+    (directory / "video.m3u8").write_text(playlist)
+    context = create_server_context(tmp_path, "127.0.0.1")
+    with run_file_server(tmp_path, tls_context=context) as (url, _):
+        location = f"{url}/video.m3u8?redirect=%2Fdoor%2Fvideo.m3u8"
+        source = VideoSource(location, 30.0, raise_report, tmp_path / "ca.pem")
+        assert len(list(source.generate_frames())) == 5

@@ -16,12 +16,14 @@ import pytest
 from mirabel.camera.source import VideoSource
 from mirabel.cluster.ports import PortReservation
 from tests.support.videos import (
+    FRAMES_PER_S,
     add_numbered_stream,
     create_numbered_frame,
     generate_ticks,
     read_frame_number,
     run_file_server,
     run_mjpeg_camera,
+    run_rtsp_camera,
     run_thread,
     write_numbered_video,
 )
@@ -154,3 +156,23 @@ def test_password_that_is_encoded_by_the_manual_is_unchanged():
     reply = "401 Unauthorized", 'WWW-Authenticate: Basic realm="camera"\r\n', ""
     requests = record_rtsp_requests(f"admin:{encoded}@", lambda _: reply)
     assert base64.b64encode(f"admin:{password}".encode()).decode() in requests
+
+
+def test_first_frame_of_a_slow_rtsp_camera_has_its_true_time(tmp_path):
+    """The opening reads several frames ahead, and the first has no timestamp."""
+    capture_times_s = {}
+
+    def send_video(container, stop):
+        stream = add_numbered_stream(container, "libx264", x264_parameters="keyint=1")
+        for index in generate_ticks(stop, 2):
+            capture_times_s[index] = time.monotonic()
+            frame = create_numbered_frame(index)
+            frame.pts = index * FRAMES_PER_S // 2
+            container.mux(stream.encode(frame))
+
+    with run_rtsp_camera(tmp_path, send_video) as (url, _):
+        frames = VideoSource(url, 5.0, print).generate_frames()
+        with contextlib.closing(frames):
+            frame = next(frame for frame in frames if frame.picture)
+    # FFmpeg's parser holds each frame for 0.5 s.
+    assert frame.captured_at_s - capture_times_s[read_frame_number(frame.picture)] < 1.4

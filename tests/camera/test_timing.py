@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from mirabel.camera.timing import STALE_AGE_S, ArrivalClock, RateLimiter, TimestampClock
+from mirabel.camera.timing import STALE_AGE_S, AgeLimit, ArrivalClock, RateLimiter, TimestampClock
 
 
 def simulate_link(speed, stalls=(), frame_count=3000, interval_s=0.1):
@@ -50,6 +50,44 @@ def test_irregular_camera_without_timestamps_has_no_stale_frame(interval_s):
     for _ in range(1000):
         time_s += interval_s * generator.uniform(0.7, 1.5)
         assert clock.add_frame(time_s) == time_s
+
+
+def test_camera_without_timestamps_may_lower_its_frame_rate():
+    clock = ArrivalClock()
+    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10), *range(300, 400))]
+    assert [time_s for time_s in times_s if clock.add_frame(time_s) != time_s] == [11.0, 12.0]
+
+
+def list_stale_times(frames, has_fragments=False):
+    """`frames` are pairs of a capture time and an arrival time."""
+    clock, limit, stale_times_s = TimestampClock(), AgeLimit(has_fragments), []
+    clock.add_frame(0.0, min(arrived_at_s - time_s for time_s, arrived_at_s in frames))
+    for time_s, arrived_at_s in frames:
+        limit.add_packet(arrived_at_s)
+        limit.add_frame(time_s)
+        if arrived_at_s - clock.add_frame(time_s, arrived_at_s) > limit.get_age_max_s():
+            stale_times_s.append(time_s)
+    return stale_times_s
+
+
+def test_frames_that_await_their_successors_are_fresh_after_the_frame_rate_falls():
+    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10), *range(300, 400))]
+    assert list_stale_times(list(zip(times_s, times_s[2:], strict=False))) == [9.9, 10.0, 11.0]
+
+
+def test_only_a_stall_makes_frames_of_long_fragments_stale():
+    frames = [(index / 10, index // 20 * 2 + 2.0) for index in range(400)]
+    assert max(list_stale_times(frames, has_fragments=True)) < 4.0
+    frames = [(time_s, 25.0 if 21 < end_s < 25 else end_s) for time_s, end_s in frames]
+    stale_times_s = {time_s for time_s in list_stale_times(frames, True) if time_s > 4.0}
+    assert {20.0, 22.0} <= stale_times_s and max(stale_times_s) < 22.5
+
+
+@pytest.mark.parametrize("has_fragments", [False, True])
+def test_repeated_stalls_are_not_taken_for_fragments(has_fragments):
+    frames = list(simulate_link(1000.0, [(start_s, start_s + 2) for start_s in range(10, 99, 5)]))
+    expected = {time_s for time_s, arrived_at_s in frames if arrived_at_s - time_s > 0.55}
+    assert expected <= set(list_stale_times(frames, has_fragments))
 
 
 @pytest.mark.parametrize(("limit", "expected_count"), [(1, 10), (7, 70), (30, 300), (100, 300)])

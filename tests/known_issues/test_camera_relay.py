@@ -1,4 +1,4 @@
-"""Frames that the camera relay cannot tell from fresh or intact ones."""
+"""Frames that the camera relay misjudges as fresh, stale, intact or damaged."""
 
 import contextlib
 
@@ -6,6 +6,7 @@ import av
 import pytest
 
 from mirabel.camera.source import VideoSource
+from mirabel.camera.timing import STALE_AGE_S, AgeLimit, TimestampClock
 from mirabel.common.errors import InputError
 from tests.support.known_issues import mark_known_issue
 from tests.support.video_links import check_faulty_link
@@ -29,3 +30,34 @@ def test_h265_damage_that_no_container_reports_is_dropped(tmp_path):
         with contextlib.suppress(InputError):  # no frame is intact
             for index, frame in enumerate(VideoSource(str(path), 5.0, print).generate_frames()):
                 assert frame.picture is None or read_frame_number(frame.picture) == index
+
+
+@mark_known_issue("timestamps that run slow look like a slow link")
+def test_camera_with_slow_timestamps_has_no_stale_frame():
+    clock = TimestampClock()
+    for index in range(1000):  # 24 frames/s, with the timestamps of 25
+        assert index / 24 - clock.add_frame(index / 25, index / 24) <= STALE_AGE_S
+
+
+@mark_known_issue("leading pictures lack their reference, and mark their group as damaged")
+def test_first_group_of_an_open_gop_stream_is_intact(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.camera.source.STALE_AGE_S", 60.0)
+    path = write_numbered_video(
+        tmp_path / "clip.ts", range(30), b_frame_count=3, x264_parameters="open-gop=1"
+    )
+    with av.open(path) as container:
+        offsets = [packet.pos for packet in container.demux() if packet.is_keyframe]
+    path.write_bytes(path.read_bytes()[offsets[1] :])
+    frames = VideoSource(str(path), 5.0, print).generate_frames()
+    numbers = [read_frame_number(frame.picture) for frame in frames if frame.picture]
+    assert numbers == list(range(10, 30))
+
+
+@mark_known_issue("the age limit does not allow for the frames that B-frames hold back")
+def test_camera_with_b_frames_may_lower_its_frame_rate():
+    clock, limit = TimestampClock(), AgeLimit(has_fragments=False)
+    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10))]
+    for time_s, decoded_at_s in zip(times_s, times_s[6:], strict=False):
+        limit.add_frame(time_s)
+        age_s = decoded_at_s - clock.add_frame(time_s, decoded_at_s)
+    assert age_s <= limit.get_age_max_s()

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import av
 
 from mirabel.camera.source import VideoSource
+from mirabel.camera.timing import STALE_AGE_S
 from mirabel.cluster.ports import PortReservation
 from tests.support.videos import (
     FRAMES_PER_S,
@@ -152,7 +153,7 @@ def serve_camera(camera, directory, scheme, format_name):
 
 
 def check_faulty_link(directory, scheme, format_name, codec, fault):
-    """Assert that each picture is intact, with its true index and time, and that they resume."""
+    """Assert that pictures are intact and fresh, have their true index and time, and resume."""
     camera, messages = NumberedCamera(codec), []
     offsets, good_count = {}, 0  # a number minus its index, for each connection
     started_at_s = fault_at_s = None
@@ -171,6 +172,7 @@ def check_faulty_link(directory, scheme, format_name, codec, fault):
                 assert (number := read_frame_number(frame.picture)) is not None
                 assert offsets.setdefault(len(messages), number - index) == number - index
                 assert abs(frame.captured_at_s - camera.get_capture_time(number)) < _ERROR_MAX_S
+                assert now_s - camera.get_capture_time(number) < STALE_AGE_S + _ERROR_MAX_S
                 if started_at_s is None:
                     started_at_s, camera.sent_bytes = now_s, 0
                 elif fault_at_s is None and now_s > started_at_s + 1.0:

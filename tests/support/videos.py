@@ -8,6 +8,7 @@ import socket
 import subprocess
 import threading
 import time
+from urllib.parse import unquote
 
 import av
 import numpy as np
@@ -200,6 +201,14 @@ def run_mjpeg_camera(frames_per_s=10):
 
 
 class _FileHandler(http.server.SimpleHTTPRequestHandler):
+    def do_GET(self):
+        location = self.path.partition("?redirect=")[2]
+        if not location:
+            return super().do_GET()
+        self.send_response(302)
+        self.send_header("Location", unquote(location))
+        return self.end_headers()
+
     def send_header(self, keyword, value):
         if keyword == "Content-Length" and not self.server.sends_length:
             keyword, value = "Transfer-Encoding", "chunked"

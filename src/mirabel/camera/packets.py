@@ -96,6 +96,8 @@ class PacketReader:
         """Return when `received` would have arrived with the delay of the newest packet."""
         newest = self._queue[-1] if self._queue else received
         start_s, end_s = received.timestamp_s, newest.timestamp_s
+        if start_s is None and self._queue:  # RTSP's first packet has no timestamp
+            start_s = self._queue[0].timestamp_s
         if start_s is None or end_s is None or not 0.0 < end_s - start_s <= GAP_MAX_S:
             return received.arrived_at_s
         return min(received.arrived_at_s, newest.arrived_at_s - (end_s - start_s))

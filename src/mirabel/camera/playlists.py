@@ -1,16 +1,23 @@
 """Download an HLS source's files for FFmpeg, which passes no TLS option on to their connections."""
 
 import io
+import re
 import ssl
 import urllib.request
 from pathlib import Path
-from urllib.parse import unquote, urlsplit
+from urllib.parse import unquote, urljoin, urlsplit
 
 import av
 
 from mirabel.camera.box_client import CONNECTION_ERRORS
 
 _FILE_BYTES_MAX = 256 << 20
+_PLAYLIST_URL = re.compile(r'^[^#\s].*|(?<=URI=")[^"]+', re.MULTILINE)
+
+
+def _resolve_urls(playlist: bytes, base_url: str) -> bytes:
+    """FFmpeg does not learn of a redirect, and would resolve them against the former URL."""
+    return _PLAYLIST_URL.sub(lambda url: urljoin(base_url, url[0]), playlist.decode()).encode()
 
 
 class PlaylistDownloader:
@@ -51,4 +58,6 @@ class PlaylistDownloader:
             content: bytes = response.read(_FILE_BYTES_MAX)
             if response.length or response.read(1):
                 raise ValueError(f"the file is truncated, or has over {_FILE_BYTES_MAX} bytes")
+            if response.url != request.full_url and content.startswith(b"#EXTM3U"):
+                return _resolve_urls(content, response.url)
             return content[start:end] if end and response.status != 206 else content

@@ -13,7 +13,14 @@ from av.format import Flags
 from mirabel.camera.decoding import DecodedFrame, FrameDecoder
 from mirabel.camera.opening import SourceOpener, is_snapshot
 from mirabel.camera.packets import LogRecords, PacketReader, ReceivedPacket, SourceError
-from mirabel.camera.timing import STALE_AGE_S, ArrivalClock, PlaybackClock, Timeline, TimestampClock
+from mirabel.camera.timing import (
+    STALE_AGE_S,
+    AgeLimit,
+    ArrivalClock,
+    PlaybackClock,
+    Timeline,
+    TimestampClock,
+)
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError, OperationError
 
@@ -99,8 +106,7 @@ class VideoSource:
             has_timestamps = not (Flags.no_timestamps in flags or self._is_snapshot)
             timeline = Timeline(has_timestamps, not is_live and Flags.ts_discont not in flags)
             decoder = FrameDecoder(stream, timeline, records)
-            is_segmented = is_live and name in ("hls", "dash")
-            timer = _FrameTimer(is_live, has_timestamps, is_segmented, opened_at_s, self._timeout_s)
+            timer = _FrameTimer(is_live, has_timestamps, name, opened_at_s, self._timeout_s)
             reader = PacketReader(container, stream, records, is_live, self._opener.timeout_s)
             with contextlib.closing(reader):
                 if is_live and has_timestamps:
@@ -145,14 +151,16 @@ class _FrameTimer:
         self,
         is_live: bool,
         has_timestamps: bool,
-        is_segmented: bool,
+        format_name: str,
         opened_at_s: float,
         timeout_s: float,
     ) -> None:
         self._is_live, self._has_timestamps = is_live, has_timestamps
+        is_segmented = is_live and format_name in ("hls", "dash")
         self._is_paced = is_segmented or not is_live
         # A segment is published once its last frame exists, and then takes its duration to play.
         self._age_max_s = STALE_AGE_S + (2 * timeout_s if is_segmented else 0.0)
+        self._age_limit = AgeLimit(has_fragments="mp4" in format_name or "matroska" in format_name)
         self._opened_at_s = self._arrived_at_s = self._source_time_s = opened_at_s
         self._timeout_s = timeout_s
         self._timestamp_clock, self._playback_clock = TimestampClock(), PlaybackClock()
@@ -162,6 +170,7 @@ class _FrameTimer:
 
     def add_packet(self, received: ReceivedPacket, earliest_arrival_s: float) -> None:
         self._arrived_at_s = received.arrived_at_s
+        self._age_limit.add_packet(received.arrived_at_s)
         if self._has_timestamps:
             self._source_time_s = earliest_arrival_s
         elif not received.is_read_ahead:
@@ -190,11 +199,13 @@ class _FrameTimer:
                 return due_at_s
         if not self._has_timestamps:
             return self._source_time_s
+        self._age_limit.add_frame(frame.position_s)
         return self._timestamp_clock.add_frame(frame.position_s, self._source_time_s)
 
     def _check_freshness(self, captured_at_s: float) -> bool:
         now_s = time.monotonic()
-        is_fresh = now_s - captured_at_s <= self._age_max_s
+        age_max_s = self._age_max_s if self._is_paced else self._age_limit.get_age_max_s()
+        is_fresh = now_s - captured_at_s <= age_max_s
         self._stale_since_s = math.inf if is_fresh else min(self._stale_since_s, now_s)
         if now_s - self._stale_since_s > self._timeout_s:
             if self._is_live:

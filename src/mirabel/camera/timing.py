@@ -12,6 +12,10 @@ _INTERVAL_SAMPLE_COUNT = 50
 _CLOCK_DRIFT_MAX = 0.002  # the fraction by which a camera's clock may run slow
 _CATCH_UP_WINDOW_S = 1.0
 _CATCH_UP_RATE_MIN = 0.05  # seconds of backlog a second
+_STALL_COUNT_MAX = 2  # more stalls in a row, with one frame between them, are a lower frame rate
+_HELD_FRAME_COUNT = 3  # FFmpeg's demuxer and parser hold a frame each; the third is a margin
+_FRAGMENT_GAP_MIN_S = STALE_AGE_S / 2
+_FRAGMENT_SAMPLE_COUNT = 4
 
 
 class Timeline:
@@ -85,10 +89,16 @@ class ArrivalClock:
         self._interval_s = math.inf
         self._arrived_at_s = self._captured_at_s = math.inf
         self._checkpoint: tuple[float, float] | None = None  # an arrival in a backlog, and its lag
+        self._stall_count = 0  # in a row
 
     def add_frame(self, arrived_at_s: float) -> float:
         lag_s = arrived_at_s - self._captured_at_s - self._interval_s
-        if arrived_at_s - self._arrived_at_s > STALE_AGE_S + 2 * self._interval_s:
+        is_stall = arrived_at_s - self._arrived_at_s > STALE_AGE_S + 2 * self._interval_s
+        self._stall_count = self._stall_count + 1 if is_stall else 0
+        if self._stall_count > _STALL_COUNT_MAX:
+            self._checkpoint, self._stall_count = None, 0
+            self._arrivals_s.append(self._arrived_at_s)
+        elif is_stall:
             self._checkpoint = arrived_at_s, lag_s
             self._arrivals_s.clear()
         elif lag_s <= 0.0:
@@ -107,6 +117,42 @@ class ArrivalClock:
             ):
                 self._interval_s = span_s / (len(self._arrivals_s) - 1)
         return self._captured_at_s
+
+
+class AgeLimit:
+    """Gives the age at which a stream's frame is stale, allowing for delays that are no backlog.
+
+    A frame is readable only once its fragment is complete, or once the next frames have begun.
+    """
+
+    def __init__(self, has_fragments: bool) -> None:
+        self._has_fragments = has_fragments
+        self._arrived_at_s = self._fragment_at_s = self._position_s = math.inf
+        self._gaps_s: deque[float] = deque(maxlen=_FRAGMENT_SAMPLE_COUNT)  # between fragments
+        self._step_s, self._interval_min_s = 0.0, math.inf
+        self._held_s = 0.0
+
+    def add_packet(self, arrived_at_s: float) -> None:
+        gap_s, self._arrived_at_s = arrived_at_s - self._arrived_at_s, arrived_at_s
+        if self._has_fragments and gap_s > _FRAGMENT_GAP_MIN_S:
+            self._gaps_s.append(gap_s)
+            self._fragment_at_s = arrived_at_s
+        elif self._gaps_s and arrived_at_s - self._fragment_at_s > min(self._gaps_s):
+            self._gaps_s.clear()  # packets arrive steadily, so the gaps were stalls
+
+    def add_frame(self, position_s: float) -> None:
+        step_s, self._position_s = position_s - self._position_s, position_s
+        # A single short or long step may be jitter or a loss.
+        short_s, long_s = sorted((step_s, self._step_s))
+        self._step_s = step_s
+        if short_s > 0.0:
+            self._interval_min_s = min(self._interval_min_s, long_s)
+            self._held_s = _HELD_FRAME_COUNT * (short_s - self._interval_min_s)
+
+    def get_age_max_s(self) -> float:
+        # The longest gap may be a stall.
+        fragment_s = sorted(self._gaps_s)[-2] if len(self._gaps_s) > 1 else 0.0
+        return max(STALE_AGE_S + fragment_s, self._held_s)
 
 
 class PlaybackClock:
