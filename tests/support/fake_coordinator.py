@@ -65,9 +65,7 @@ class FakeFleet:
         return tuple(replica.url for replica in self.replicas)
 
     def get_model_bytes(self, version, variant=0):
-        pointer = self.pointers[version - 1]
-        digests = {0: pointer.digest} | {item.variant: item.digest for item in pointer.variants}
-        return self.files[f"/v1/models/{digests[variant]}"]
+        return self.files[f"/v1/models/{self.pointers[version - 1].models[variant].digest}"]
 
     def list_paths(self, prefix):
         paths = [path for replica in self.replicas for path in replica.paths]

@@ -5,12 +5,10 @@ A replica that does not answer is not checked, so the keys of a stopped fleet ca
 
 import contextlib
 import itertools
-import re
 from collections.abc import Iterator
 
 import msgspec
 
-from mirabel import __version__
 from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import (
@@ -21,6 +19,7 @@ from mirabel.cluster.operator_client import (
 from mirabel.cluster.rotation import Step
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
+from mirabel.coordinator.fleet.releases import is_old_release
 from mirabel.security.certificates import list_key_ids
 from mirabel.security.credentials import (
     AuthenticationError,
@@ -30,8 +29,6 @@ from mirabel.security.credentials import (
     verify_credential,
 )
 from mirabel.wire.operator import KEYS_PATH, DeployedKeys, ReplicaStatus
-
-_UNATTESTED_RELEASE_PATTERN = re.compile(r"0\.[1-5]\.")
 
 
 def check_secret_step(layout: FleetLayout, step: Step) -> None:
@@ -73,11 +70,7 @@ def _check_releases(layout: FleetLayout) -> None:
                 gateways = [item for item in status.gateways if item.state != "revoked"]
                 versions |= {item.id: item.software_version for item in gateways}
                 versions[status.id] = status.software_version
-    if old_ids := [
-        key
-        for key, version in versions.items()
-        if version and version != __version__ and _UNATTESTED_RELEASE_PATTERN.match(version)
-    ]:
+    if old_ids := [key for key, version in versions.items() if is_old_release(version)]:
         raise InputError(f"upgrade these nodes before `rotate authority`: {format_ids(old_ids)}")
 
 

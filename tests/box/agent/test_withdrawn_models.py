@@ -4,6 +4,7 @@ import asyncio
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.box.storage.models import ModelStore
 from mirabel.learning.exchange.variants import VariantPointer
@@ -91,6 +92,21 @@ async def test_model_that_is_withdrawn_while_it_is_stored_is_not_served(
     may_continue.set()
     await box.wait_for_version(4)
     assert 2 not in list_announced_versions(caplog)
+
+
+async def test_canary_among_the_further_variants_is_served_and_withdrawn(box, fleet):
+    """A gateway of 0.5.0 lists every number above 4 there."""
+    await box.boot()
+    await box.wait_for_version(1)
+    canary = VariantPointer(5, 2, add_model(fleet, 2), canary=True)
+    fleet.add_version(fleet.pointers[0].digest)
+    await box.wait_for_version(2)
+    # The box gets its tag after the version's commit.
+    fleet.pointers[-1] = replace(fleet.pointers[-1], further_variants=(canary,), assigned_variant=5)
+    await box.wait_for_version(2, variant=5)
+    await withdraw_bad_model(box, fleet, is_canary=True)
+    await box.wait_for_version(4)
+    assert box.state.is_withdrawn(2, 5)
 
 
 @pytest.mark.parametrize("is_canary", [False, True])

@@ -1,15 +1,20 @@
 """A canary takes the number of no variant that a box serves, unless the operator forces it."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from mirabel.common.errors import OperationError
+from mirabel.coordinator.api.change_checks import _has_old_gateway
+from mirabel.coordinator.fleet.gateways import GatewayTable
 from mirabel.coordinator.protocol.publishing import VariantUsage, add_canary
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.exchange.variants import Variant, VariantTable
 from mirabel.learning.model.model_files import DETECTION_FORMAT
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
+from mirabel.wire.operator import GatewayStatus, ReplicaStatus
 from tests.coordinator.api.test_publishing import run_command, write_model
 
 
@@ -72,6 +77,28 @@ async def test_member_is_offered_a_high_canary_where_a_box_of_0_5_0_looks_for_it
     pointer = await report_variant(replica, "box-0", 0, DETECTION_FORMAT)
     assert [(item.variant, item.canary) for item in pointer.variants] == [(5, True)]
     assert pointer.assigned_variant == 5
+
+
+@pytest.mark.usefixtures("four_variants")
+@pytest.mark.parametrize(
+    ("release", "state", "expected"),
+    [("0.5.0", "ready", 1), ("0.5.0", "silent", 1), ("0.5.0", "revoked", 5), ("0.6.1", "ready", 5)],
+)
+async def test_canary_takes_no_high_number_beside_an_older_gateway(
+    replica, monkeypatch, release, state, expected
+):
+    status = GatewayStatus(id="gateway-0", url="https://g0", state=state, software_version=release)
+    monkeypatch.setattr(GatewayTable, "list_statuses", lambda _: (status,))
+    arguments = ("publish", write_model(replica, "next")[1], "--canary", "ring=1")
+    assert (await run_command(replica, *arguments))["variant"] == expected
+
+
+@pytest.mark.parametrize(("release", "expected"), [("0.5.0", True), ("0.6.1", False)])
+def test_canary_takes_no_high_number_beside_an_older_replica(release, expected):
+    status = ReplicaStatus(id="coordinator-1", ready=True, software_version=release)
+    states = {"coordinator-1": Mock(heartbeat=Mock(status=status)), "down": Mock(heartbeat=None)}
+    node = Mock(peers=Mock(states=states), gateways=Mock(list_statuses=tuple))
+    assert _has_old_gateway(node) == expected
 
 
 @pytest.mark.usefixtures("four_variants")

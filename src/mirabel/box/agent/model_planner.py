@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from mirabel.box.storage.models import ModelFile
-from mirabel.learning.exchange.variants import STABLE, ModelPointer
+from mirabel.learning.exchange.variants import STABLE, ModelPointer, VariantPointer
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.label_turns import (
     LabelTurn,
@@ -66,7 +66,7 @@ class ModelPlanner:
         if self.pointer is None or pointer.version >= self.pointer.version:
             self._previous_pointer, self.pointer = self._get_installed_pointer(), pointer
             self.selector.inputs.accept_reference(pointer.input_reference)
-            self._canary_digests.update(item.digest for item in pointer.variants if item.canary)
+            self._canary_digests.update(x.digest for x in _list_canaries(pointer))
 
     def is_withdrawn(self, file: ModelFile) -> bool:
         """Return whether a command has replaced `file`, or has ended it as this box's canary."""
@@ -256,6 +256,11 @@ class ModelPlanner:
         return DeltaChain(files[digest], tuple(reversed(digests)))
 
 
+def _list_canaries(pointer: ModelPointer) -> list[VariantPointer]:
+    """A gateway of 0.5.0 lists one with a high number in `further_variants`."""
+    return [item for item in pointer.variants + pointer.further_variants if item.canary]
+
+
 def _find_canary(pointer: ModelPointer) -> int | None:
-    variants = [item.variant for item in pointer.variants if item.canary]
+    variants = [item.variant for item in _list_canaries(pointer)]
     return pointer.assigned_variant if pointer.assigned_variant in variants else None

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Mapping
 
 from mirabel.coordinator.api.privacy_routes import list_active_box_ids
+from mirabel.coordinator.fleet.releases import is_old_release
 from mirabel.coordinator.monitoring.telemetry import count_values
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.operations import CheckChange
@@ -74,7 +75,17 @@ def measure_usage(node: Node) -> VariantUsage:
     """A parked box counts with its last report, since it will return to that variant."""
     telemetry = node.monitor.telemetry
     variants = telemetry.statuses["variant"][~telemetry.records["is_revoked"]]
-    return VariantUsage(count_values(variants), bool(_list_old_boxes(node)))
+    return VariantUsage(
+        count_values(variants), _has_old_gateway(node) or bool(_list_old_boxes(node))
+    )
+
+
+def _has_old_gateway(node: Node) -> bool:
+    """A gateway of 0.5.0, which such a replica also runs, hides a high canary from its boxes."""
+    heartbeats = (state.heartbeat for state in node.peers.states.values())
+    versions = [item.status.software_version for item in heartbeats if item]
+    versions += (x.software_version for x in node.gateways.list_statuses() if x.state != "revoked")
+    return any(map(is_old_release, versions))
 
 
 def _list_old_boxes(node: Node, tag: str | None = None) -> list[str]:

@@ -21,7 +21,7 @@ from mirabel.wire.rollouts import ROLLOUT_TAG, Rollout, RolloutState
 
 class VariantUsage(NamedTuple):
     box_counts: Mapping[int, int]  # by the variant that they serve
-    has_old_box: bool  # a box of 0.4.0 cannot serve a number above `COMMON_VARIANT_COUNT`
+    has_old_box: bool  # an older box or gateway needs a number of at most `COMMON_VARIANT_COUNT`
 
 
 NO_USAGE = VariantUsage({}, has_old_box=True)
