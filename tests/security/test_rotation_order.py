@@ -8,6 +8,7 @@ from mirabel.cluster import rotation
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import InputError
 from mirabel.scheduling.demand import DemandReport
+from mirabel.security.attestations import AttestationError, AttestationSigner, AttestationVerifier
 from mirabel.security.credentials import read_credential, read_secret, verify_credential
 from mirabel.wire.boxes import Report
 from tests.support.commands import invoke_command
@@ -85,6 +86,27 @@ async def test_revoked_gateway_gets_no_new_key(replica):
     await run_command(replica, "revoke", "gateway-0")
     paths = rotation.renew_certificates(replica.layout)
     assert {path.parent.name for path in paths} == {"coordinator-0", "gateway-1"}
+
+
+@pytest.mark.parametrize(
+    ("directory_name", "node_id", "can_sign"),
+    [("gateway-0", "depot-north", False), ("coordinator-0", "gateway-hub", True)],
+)
+async def test_renewed_certificate_signs_by_the_nodes_role_and_not_its_id(
+    replica, directory_name, node_id, can_sign
+):
+    await run_command(replica, "add-gateway", "g0.example.net")
+    config_file = replica.layout.get_config_file(directory_name)
+    config_file.write_text(config_file.read_text().replace(f'"{directory_name}"', f'"{node_id}"'))
+    paths = rotation.renew_certificates(replica.layout)
+    key_file, certificate_file = (path for path in paths if path.parent == config_file.parent)
+    attestation = AttestationSigner.load(certificate_file, key_file).sign_claims("models", b"x")
+    verifier = AttestationVerifier.load(replica.layout.ca_file.read_bytes())
+    if can_sign:
+        assert verifier.read_claims("models", attestation) == b"x"
+    else:
+        with pytest.raises(AttestationError):
+            verifier.read_claims("models", attestation)
 
 
 async def test_authority_is_not_rotated_beside_a_node_that_signs_no_models(replica, monkeypatch):

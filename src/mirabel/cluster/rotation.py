@@ -24,6 +24,7 @@ from mirabel.common.files import write_atomically
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.gateway.config import GatewayConfig
+from mirabel.security.attestations import choose_common_name
 from mirabel.security.certificates import KeyPair, create_authority, issue_certificate, list_key_ids
 from mirabel.security.credentials import (
     OPERATOR_NAME,
@@ -99,12 +100,13 @@ def renew_certificates(layout: FleetLayout) -> list[Path]:
     replicas, gateways = read_coordinator_configs(layout).values(), _read_gateway_configs(layout)
     if gateways:
         check_gateway_hosts(next(iter(replicas)), public_names)
-    nodes = [(item.id, item.tls, item.address.url, [LOOPBACK_HOST]) for item in replicas]
-    nodes += [(item.id, item.tls, item.url, []) for item in gateways]
-    for node_id, tls, url, other_hosts in nodes:
+    nodes = [(item.id, item.tls, item.address.url, False) for item in replicas]
+    nodes += [(item.id, item.tls, item.url, True) for item in gateways]
+    for node_id, tls, url, is_gateway in nodes:
         if tls is not None:
+            other_hosts = [] if is_gateway else [LOOPBACK_HOST]
             hosts = [urlsplit(url).hostname or LOOPBACK_HOST, *other_hosts, *public_names]
-            pair = issue_certificate(authority, node_id, hosts)
+            pair = issue_certificate(authority, choose_common_name(node_id, is_gateway), hosts)
             write_atomically(tls.key_file, pair.key_pem, mode=PRIVATE_MODE)
             write_atomically(tls.certificate_file, pair.certificate_pem, mode=PRIVATE_MODE)
             paths += [tls.key_file, tls.certificate_file]

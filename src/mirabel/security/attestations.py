@@ -19,6 +19,7 @@ from mirabel.common.structs import Message
 from mirabel.security.certificates import ATTESTING_UNIT
 
 Purpose = Literal["models", "authorities"]
+_GATEWAY_PREFIX = "gateway"  # of the common name in a certificate that may attest nothing
 
 
 class AttestationError(msgspec.ValidationError):
@@ -90,12 +91,19 @@ class AttestationVerifier:
             certificate.verify_directly_issued_by(issuer)
             [name] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
             key = certificate.public_key()
-            if str(name.value).startswith("gateway") or not isinstance(
+            if str(name.value).startswith(_GATEWAY_PREFIX) or not isinstance(
                 key, ec.EllipticCurvePublicKey
             ):
                 raise ValueError(f"{name.value!r} is not a replica")
             self._keys = dict(list(self._keys.items())[-8:]) | {content: key}
         return self._keys[content]
+
+
+def choose_common_name(node_id: str, is_gateway: bool) -> str:
+    """Return a name for the node's certificate that shows its role, whatever `node_id` is."""
+    if node_id.startswith(_GATEWAY_PREFIX) == is_gateway:
+        return node_id
+    return _GATEWAY_PREFIX if is_gateway else "coordinator"
 
 
 def _is_attesting(name: x509.Name) -> bool:
