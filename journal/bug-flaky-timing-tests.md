@@ -22,9 +22,10 @@ Nine busy loops did not fail the first (0 of 6), nor did three cores with no oth
 **Fix.** `tests/support/host_timing.py`. The client runs at real-time priority, as the load generator does. `mirabel run` gets a session of its own
 with the highest autogroup weight, so its trainers compete only with its own processes. A late reply is excused only if a watcher of the highest
 priority measured a stall of one core, during that request, that was longer than both the margin of 20 ms and the reply's lateness. No limit, load, duration or seed changed,
-and with no such stall each test asserts what it did.
+and with no such stall each test asserts what it did. The tests of a hundred swaps and of a halved service rate share that client, and so that excuse.
+A second check found it unbounded. It now covers at most 5% of a test's requests, and in those three tests only the statuses 200, 503 and 504.
 
 **Rejected.** Raising the trainers to normal priority would have tested another product. Repeating a failed test would hide a rare fault.
 
-**What remains.** The weight has no effect where autogroups are off or a cgroup controls the CPU, and none of this applies without root.
+**What remains.** A stall of any core counts, since these servers are not pinned. The weight has no effect where autogroups are off or a cgroup controls the CPU, and none of this applies without root.
 That a starved trainer reports `nothing_new` is the product's own bug, and is in the known issues.

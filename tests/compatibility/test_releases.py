@@ -142,6 +142,11 @@ def assert_fleet_resumes(root, name):
     token = reply.get("parameters", {}).get("label_token")  # since 0.5.0
     if reply and not token:
         declare_unique_request_ids(root / name / "fleet/nodes/box-0000/config.toml")
+    # Since 0.5.0, only a box stores an update of an open round.
+    has_stored_receipt = "digest" in expected["receipt"]
+    directories = [] if has_stored_receipt else (root / name).glob("fleet/data/box-*")
+    stored_uploads = [Outbox(path).read_upload() for path in directories]
+    assert has_stored_receipt or stored_uploads
     with LocalCluster(root / name / "fleet") as cluster:
         assert_history_and_credentials(cluster, expected)
         if reply:
@@ -151,9 +156,12 @@ def assert_fleet_resumes(root, name):
         client, receipt = cluster.create_operator_client(), expected["receipt"]
         client.resume_fleet()
         manifest = wait_until(lambda: client.list_manifests(receipt["round"] - 1))[0]
-        listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
-        if "digest" in receipt:  # since 0.5.0, only a box stores an update of an open round
-            assert listed.count(receipt["box_id"]) == 1
+        updates = (*manifest.updates, *manifest.rejected)
+        digests = {item.box_id: item.digest for item in updates}
+        assert len(digests) == len(updates)
+        assert not has_stored_receipt or receipt["box_id"] in digests
+        for upload in stored_uploads:
+            assert (digests.get(upload.box_id) == upload.digest) == (upload.round == manifest.round)
         # The stored update of a box with an alarm may found another.
         variants = [x for x in manifest.variants if x.created_version <= manifest.base_version]
         assert [item.model_digest for item in variants] == [

@@ -21,6 +21,8 @@ from tools.promise_check.stalls import request_real_time_priority
 
 ROOT = Path(__file__).parents[2]
 MARGIN_S = 0.020  # a box must be on time through a shorter stall
+# One stall can make a full queue late, which is 3% of the shortest test's requests.
+EXCUSED_FRACTION_MAX = 0.05
 
 
 @contextlib.contextmanager
@@ -85,20 +87,24 @@ def run_scenario(scenario_file, output_directory, *options, cwd=None):
     summary = summarize_run(output_directory)
     assert result.returncode == (0 if summary.passed else 1), output
     assert {item.rule for item in summary.violations} <= {"late", "sent_after_deadline"}, output
-    assert count_unexplained_late_replies(output_directory, stalls) == 0, output
+    explanations, request_count = explain_late_replies(output_directory, stalls)
+    assert all(explanations), output
+    assert len(explanations) <= EXCUSED_FRACTION_MAX * request_count, output
     return summary
 
 
-def count_unexplained_late_replies(output_directory, stalls):
+def explain_late_replies(output_directory, stalls):
+    """Return whether a stall explains each late reply, and the number of all requests."""
     origin_s = RunClock(output_directory / "cluster/clock").get_origin_s()
     deadline_ms = read_run_info(output_directory).deadline_ms
-    count = 0
+    explanations, request_count = [], 0
     for file in list_request_files(output_directory):
         for requests in file.read_blocks():
             late = requests[classify_outcomes(requests, deadline_ms) == Outcome.LATE]
             starts_s, latencies_s = origin_s + late["scheduled_us"] / 1e6, late["latency_us"] / 1e6
-            count += sum(
-                not is_explained_by_stall(stalls, start_s, latency_s, deadline_ms / 1000)
+            request_count += len(requests)
+            explanations += (
+                is_explained_by_stall(stalls, start_s, latency_s, deadline_ms / 1000)
                 for start_s, latency_s in zip(starts_s, latencies_s, strict=True)
             )
-    return count
+    return explanations, request_count

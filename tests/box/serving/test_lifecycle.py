@@ -17,6 +17,7 @@ from mirabel.box.serving.server import _Server
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
 from tests.support.host_timing import (
+    EXCUSED_FRACTION_MAX,
     is_explained_by_stall,
     record_core_stalls,
     use_real_time_priority,
@@ -44,7 +45,7 @@ class Exchange(NamedTuple):
     scheduled_s: float
     latency_s: float
     reply: Reply
-    is_stalled: bool  # a measured stall of the host would explain a missed deadline
+    is_stalled: bool  # it missed its deadline, and a measured stall of the host explains that
 
 
 def play_load(server, rate_per_s, duration_s, on_request=lambda index, time_s: None):
@@ -65,10 +66,21 @@ def play_load(server, rate_per_s, duration_s, on_request=lambda index, time_s: N
             reply = client.read_reply()
             replies.append((time_s, time.monotonic() - started_at_s - time_s, reply))
         sender.join()
-    return [
-        Exchange(*item, is_explained_by_stall(stalls, started_at_s + item[0], item[1], DEADLINE_S))
-        for item in replies
-    ]
+    exchanges = []
+    for time_s, latency_s, reply in replies:
+        is_stalled = (reply.status == 504 or latency_s >= DEADLINE_S) and is_explained_by_stall(
+            stalls, started_at_s + time_s, latency_s, DEADLINE_S
+        )
+        exchanges.append(Exchange(time_s, latency_s, reply, is_stalled))
+    return exchanges
+
+
+def exclude_stalled(exchanges):
+    """A stall excuses only a few late replies, and no error of the server."""
+    excused_statuses = [e.reply.status for e in exchanges if e.is_stalled]
+    assert set(excused_statuses) <= {200, 503, 504}
+    assert len(excused_statuses) <= EXCUSED_FRACTION_MAX * len(exchanges)
+    return [e for e in exchanges if not e.is_stalled]
 
 
 @pytest.fixture(autouse=True)
@@ -309,7 +321,7 @@ def test_hundred_swaps_at_250_requests_per_second(tmp_path):
         assert versions == sorted(versions)
         assert versions[-1] > 100
         assert len(answers) > 0.97 * len(exchanges)
-        assert max(e.latency_s for e in exchanges if not e.is_stalled) < DEADLINE_S
+        assert max(e.latency_s for e in exclude_stalled(exchanges)) < DEADLINE_S
         expected = {v: server.predict_probabilities(v, IMAGE)[0] for v in set(versions)}
         for answer, version in zip(answers, versions, strict=True):
             assert answer["outputs"][1]["data"] == pytest.approx(expected[version], abs=1e-5)
@@ -324,9 +336,9 @@ def test_twice_the_capacity_through_clock_steps(tmp_path):
             2.5,
             lambda _, time_s: server.hooks.set_wall_clock_offset(time_s // 1 % 2 * 60),
         )
-        assert {e.reply.status for e in exchanges if not e.is_stalled} == {200, 503}
+        assert {e.reply.status for e in exclude_stalled(exchanges)} == {200, 503}
         assert np.mean(get_statuses(exchanges, 1.0) == 200) > 0.4
-        assert max(e.latency_s for e in exchanges if not e.is_stalled) < DEADLINE_S
+        assert max(e.latency_s for e in exclude_stalled(exchanges)) < DEADLINE_S
 
 
 @pytest.mark.cluster
@@ -335,7 +347,7 @@ def test_admission_adapts_to_half_the_service_rate_and_recovers(tmp_path):
         exchanges = play_load(
             server, 200, 6, lambda _, t: server.hooks.set_budget_factor(0.5 if 1 <= t < 3 else 1)
         )
-        judged = [e for e in exchanges if not e.is_stalled]
+        judged = exclude_stalled(exchanges)
         assert all(1 - DEADLINE_S < e.scheduled_s < 2 for e in judged if e.latency_s > DEADLINE_S)
         assert set(get_statuses(judged, 2, 3)) == {200, 503}
         assert np.mean(get_statuses(exchanges, 5) == 200) > 0.98
