@@ -6,7 +6,7 @@
 
 **Cause.** The replicas shift such a box's deadline, so that its own measurement has no effect, and assumed 1 Mbit/s in its place. A round then gave its last uploads 2 s.
 
-**Fix.** A round waits for a box of 0.4.0 while its upload moves bytes, up to the usual bound of one period. A gateway that sees such a box still sending after the round's end
+**Fix.** A round waits for a box of 0.4.0 while its upload moves bytes, up to the usual bound of one period ([10 s in an early round](bug-old-box-holds-early-round.md)). A gateway that sees such a box still sending after the round's end
 gives it the true end for the next 30 rounds, so that it starts with two thirds of the period left.
 
 **Measured.** With 15 s rounds, no upload was unfinished in the six rounds after the upgrade. Two rounds committed 4.2 and 4.5 s late, and in the shortened round after each the box

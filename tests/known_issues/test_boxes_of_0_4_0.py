@@ -1,7 +1,10 @@
 """A box of release 0.4.0 uses up its labels before it sends their update."""
 
+import math
+
 import msgspec
 
+from mirabel.coordinator.rounds.closing_rule import ClosingRule, RoundProgress, UploadActivity
 from mirabel.learning.exchange import updates
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
@@ -26,3 +29,15 @@ async def test_update_of_an_old_box_that_was_alone_in_its_round_counts(tmp_path)
             manifest = await replica.decide_round(round_number)
             counted_ids.update(item.box_id for item in manifest.updates)
     assert counted_ids == {"old", "a", "b", "c"}
+
+
+@mark_known_issue("no replica knows whether an upload can finish within the early round's limit")
+def test_early_round_does_not_wait_for_an_old_box_that_it_then_omits():
+    upload_duration_s = 17
+    activity = UploadActivity(started_box_ids=("old",), idle_s=0.1)
+    progress = RoundProgress(
+        {}, ("a", "b", "c"), [activity], lambda _: 0.0, math.inf, True, True, False, lambda _: True
+    )
+    rule = ClosingRule(120.0)
+    waited_s = next(s for s in range(200) if rule.should_close(progress, s))
+    assert waited_s <= 2 or waited_s >= upload_duration_s

@@ -78,7 +78,7 @@ class ReportService:
             lacks_update=box_id not in follower.held_box_ids,
         )
         period_s, update_bytes = state.period_s, state.update_bytes
-        is_slow = self._slow_old_boxes.observe_report(report, directive, period_s)
+        is_slow = self._slow_old_boxes.observe_report(report, directive, period_s, state.is_early)
         return msgspec.msgpack.encode(
             adapt_directive(directive, report, state.is_early, period_s, update_bytes, is_slow)
         )

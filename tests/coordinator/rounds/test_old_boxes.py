@@ -44,9 +44,14 @@ def test_old_box_without_a_drift_is_not_due_in_an_early_round():
     assert compute_old_start_s(directive, 80.0) > 30
 
 
-@pytest.mark.parametrize("is_early", [False, True])
 @pytest.mark.parametrize(
-    ("is_old", "idle_s", "expected_s"), [(True, 0.1, 120), (True, 3.0, 0), (False, 0.1, 2)]
+    ("is_old", "idle_s", "is_early", "expected_s"),
+    [
+        (True, 0.1, False, 120),
+        (True, 0.1, True, 10),
+        *((True, 3.0, is_early, 0) for is_early in (False, True)),
+        *((False, 0.1, is_early, 2) for is_early in (False, True)),
+    ],
 )
 def test_round_waits_for_an_old_box_while_its_upload_progresses(
     is_old, idle_s, expected_s, is_early
@@ -83,6 +88,12 @@ def test_old_box_with_a_late_upload_starts_its_next_ones_early(
     boxes.observe_report(report, replace(DIRECTIVE, round=5, remaining_s=remaining_s), PERIOD_S)
     assert compute_start_s(6) == pytest.approx(expected_s)
     assert compute_start_s(6 + SLOW_ROUND_COUNT) == pytest.approx(96.4)
+
+
+@pytest.mark.parametrize(("report", "is_slow"), [(OLD_REPORT, False), (ALARMED_REPORT, True)])
+def test_late_early_round_marks_only_a_box_that_was_due_as_slow(report, is_slow):
+    directive = replace(DIRECTIVE, remaining_s=-5.0)
+    assert SlowOldBoxes().observe_report(report, directive, PERIOD_S, is_early=True) == is_slow
 
 
 async def test_only_an_old_box_that_has_yet_to_upload_gets_a_later_end(tmp_path):

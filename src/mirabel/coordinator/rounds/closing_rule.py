@@ -3,7 +3,8 @@
 A round closes at its end, unless expected updates are missing. It then waits while uploads
 progress, for at most `get_wait_limit_s`. If nearly all have arrived, or enough for an early round,
 it waits one grace period at most, except for a box of 0.4.0 whose upload progresses: that box
-would lose its labels. See journal/close-and-receipt.md.
+would lose its labels. No early round waits longer than `EARLY_WAIT_MAX_S`.
+See journal/close-and-receipt.md.
 """
 
 import math
@@ -129,13 +130,15 @@ class ClosingRule:
         if not (missing_ids or has_queue):
             return True
         limit_s = self._limit_s
+        if progress.is_early:
+            limit_s = min(limit_s, EARLY_WAIT_MAX_S)
         if waited_s < limit_s and self._is_old_box_uploading(progress, missing_ids):
             return False
         if progress.is_early:
             has_enough = has_enough_for_early_round(progress)
             if has_enough and not has_queue and _lacks_only_dropouts(progress, missing_ids):
                 return True
-            limit_s = self._grace_s if has_enough else min(limit_s, EARLY_WAIT_MAX_S)
+            limit_s = self._grace_s if has_enough else limit_s
         if waited_s >= limit_s:
             return True
         fraction, self._missing_fraction_max = (

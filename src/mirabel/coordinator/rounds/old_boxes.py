@@ -23,17 +23,24 @@ def is_old_agent(report: Report) -> bool:
     return report.announced_round is None and report.software_version is not None
 
 
+def _has_drift(report: Report) -> bool:
+    return bool(report.demand.alarm_task_indices) or report.serving_variant != STABLE
+
+
 class SlowOldBoxes:
-    """Soft state. A round waits for such a box in any case, so only its delay depends on this."""
+    """Soft state. A round waits for such a box in any case, within its limit."""
 
     def __init__(self) -> None:
         self._late_rounds: dict[str, int] = {}
 
-    def observe_report(self, report: Report, directive: Directive, period_s: float) -> bool:
+    def observe_report(
+        self, report: Report, directive: Directive, period_s: float, is_early: bool = False
+    ) -> bool:
         """Return whether `report` is from a box of 0.4.0 whose uploads have outlasted rounds."""
         if not is_old_agent(report):
             return False
-        is_sending = directive.lacks_update and report.upload_round < directive.round
+        is_due = not is_early or _has_drift(report)
+        is_sending = is_due and directive.lacks_update and report.upload_round < directive.round
         is_overdue = directive.remaining_s < -get_grace_s(period_s) / 2
         if (is_sending and is_overdue) or report.upload_result in _LATE_RESULTS:
             self._late_rounds[report.box_id] = directive.round
@@ -55,7 +62,7 @@ def adapt_directive(
     if not (is_old and directive.lacks_update) or directive.frozen or directive.remaining_s <= 0:
         return directive
     has_alarm = bool(report.demand.alarm_task_indices)
-    has_drift = has_alarm or report.serving_variant != STABLE
+    has_drift = _has_drift(report)
     lead_s = directive.upload_lead_s + (0 if has_drift else directive.guidance.stable_lead_s)
     schedule = UploadPlanner(period_s).plan_upload(
         lead_s, int(update_bytes), is_early and has_alarm
