@@ -6,6 +6,7 @@ import threading
 import pytest
 from msgspec.structs import replace
 
+from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.models import ModelStore
 from mirabel.learning.exchange.variants import VariantPointer
 from mirabel.wire.client import CoordinatorClient, UnavailableError
@@ -120,3 +121,22 @@ async def test_server_is_told_that_an_announced_model_is_withdrawn(box, fleet, i
     await box.wait_for_version(4)
     assert box.state.is_withdrawn(2, int(is_canary))
     assert not box.state.is_withdrawn(4, 0)
+
+
+async def test_canary_that_returns_is_not_held_at_its_announcement(box, fleet, monkeypatch):
+    announcements, announce_model = [], SharedState.announce_model
+
+    def record_announcement(state, version, path, variant, *arguments):
+        announcements.append((version, variant, state.is_withdrawn(version, variant)))
+        announce_model(state, version, path, variant, *arguments)
+
+    await box.boot()
+    publish_bad_model(fleet, is_canary=True)
+    await box.wait_for_version(2, variant=1)
+    monkeypatch.setattr(SharedState, "announce_model", record_announcement)
+    tagged = fleet.pointers[-1]
+    fleet.pointers[-1] = replace(tagged, variants=(), assigned_variant=None)
+    await box.wait_for_version(2, variant=0)
+    fleet.pointers[-1] = tagged
+    await box.wait_for_version(2, variant=1)
+    assert announcements == [(2, 0, False), (2, 1, False)]

@@ -93,11 +93,15 @@ class ModelInstaller:
     def review_plan(self) -> None:
         """Call this after a directive. A waiting retry then starts at once."""
         self._downloader.end_withdrawn_transfer()
-        if file := self._selected and self._selected.file:  # the server may still be loading it
-            is_withdrawn = self.planner.is_withdrawn(file)
-            self._context.shared_state.record_withdrawal(file.version, file.variant, is_withdrawn)
+        self._record_withdrawal()
         if not self._is_minimum_proven or self.planner.plan_fetch():
             self._signal.notify()
+
+    def _record_withdrawal(self) -> None:
+        """Call this after each new pointer or selection, which the server may have yet to load."""
+        if file := self._selected and self._selected.file:
+            is_withdrawn = self.planner.is_withdrawn(file)
+            self._context.shared_state.record_withdrawal(file.version, file.variant, is_withdrawn)
 
     def defer_unchanged_model(self, early_round_s: float) -> None:
         """Let boxes with a drift install first, in case they share this one's machine.
@@ -398,6 +402,7 @@ class ModelInstaller:
         elif selection != self._selected:
             await self._context.disk.run(self._store.write_selection, selection)
         self._selected = selection
+        self._record_withdrawal()
         served = self._context.shared_state.get_announcement()
         is_swap = served and (served.version, served.variant) != (file.version, file.variant)
         if not (is_swap and self.planner.is_withdrawn(file)):
