@@ -9,6 +9,8 @@ from tests.support.scraped_fleet import ScrapedFleet
     [
         ("no_updates", (), False),
         ("no_updates", ("nothing_new", "offline"), False),
+        ("no_updates", ("offline",), True),
+        ("no_updates", ("offline", "revoked"), True),
         ("no_updates", ("nothing_new", "trainer_late"), True),
         ("gate", ("nothing_new",), True),
     ],

@@ -53,8 +53,8 @@ ROUND_COUNT_MAX = 30
 _OUTAGE_MIN_S = 2.0  # between two observations of a ready replica
 # In a quiet fleet with a good model, these follow from having little to teach.
 _ROUTINE_REJECTIONS = ("no_examples", "too_few_contributors")
-# A round with no update is idle if every box is absent for one of these reasons.
-_IDLE_ABSENCES = {"nothing_new", "no_attempt", "early_round", "canary", "offline", "revoked"}
+# A round with no update is idle if every unrevoked box is absent for one of these reasons.
+_IDLE_ABSENCES = {"nothing_new", "no_attempt", "early_round", "canary", "offline"}
 _SMALL_ROUND_COUNT = 3  # this many in a row with too few contributors are a warning
 RECOVERY_ROUND_COUNT = 2  # learning should end a drift alarm within this many round periods
 
@@ -155,7 +155,9 @@ class FleetMonitor:
         self.last_manifest = manifest
         if manifest.round >= self.first_round:
             self.round_counts[manifest.status] += 1
-            is_idle = manifest.reason == "no_updates" and manifest.absent.keys() <= _IDLE_ABSENCES
+            reasons = manifest.absent.keys() - {"revoked"}
+            is_idle = manifest.reason == "no_updates" and reasons <= _IDLE_ABSENCES
+            is_idle &= reasons != {"offline"}  # no box could say whether it had an update
             self.idle_round_count += is_idle
         if not is_ended_by_command(manifest):
             self._rejections.append(
