@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from mirabel.box.serving.metrics import generate_metrics
 from mirabel.box.serving.server import _Server
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
@@ -383,14 +384,21 @@ def test_long_stale_backlog_is_refused_and_later_requests_are_answered(tmp_path)
 
 
 @pytest.mark.cluster
-def test_lazy_box_with_no_idle_time_refuses_stale_requests_without_decoding(tmp_path):
+def test_lazy_box_with_no_idle_time_refuses_stale_requests_without_decoding(tmp_path, monkeypatch):
+    """The backlog takes 75 ms on any machine: only a box with no idle time calls that stale."""
+
+    def generate_slowly(*arguments):
+        time.sleep(0.001)
+        return generate_metrics(*arguments)
+
+    monkeypatch.setattr("mirabel.box.serving.routes.generate_metrics", generate_slowly)
     overrides = {"serving": {"target_latency_ms": 75}}
     with run_server_process(tmp_path, device="metered", policy_overrides=overrides) as server:
         client = server.connect()
         assert client.send_request(encode_inference(IMAGE)).status == 200
         assert server.read_metrics()["lazy_batching",] == 1
-        client.socket.sendall(encode_request("/metrics") * 2000 + encode_request(INFER_PATH, b"?"))
-        replies = [client.read_reply() for _ in range(2001)]
+        client.socket.sendall(encode_request("/metrics") * 70 + encode_request(INFER_PATH, b"?"))
+        replies = [client.read_reply() for _ in range(71)]
         assert "refused: stale" in replies[-1].document["error"]
 
 
