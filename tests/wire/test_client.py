@@ -14,6 +14,7 @@ from mirabel.wire.boxes import Health, Report
 from mirabel.wire.client import (
     CoordinatorClient,
     RefusedError,
+    ReplicaFailedError,
     UnavailableError,
     Upload,
     create_session,
@@ -73,6 +74,15 @@ async def test_request_fails_when_no_replica_is_available(fleet, client):
     with pytest.raises(UnavailableError, match="HTTP 503"):
         await client.read_current_model()
     assert not client.is_connected
+
+
+@pytest.mark.parametrize("mode", ["hung", "unavailable"])
+async def test_error_tells_whether_any_replica_replied(fleet, client, mode):
+    fleet.set_mode("hung")
+    fleet.replicas[1].mode = mode
+    with pytest.raises(UnavailableError) as caught:
+        await client.read_current_model()
+    assert isinstance(caught.value, ReplicaFailedError) == (mode == "unavailable")
 
 
 async def test_refusal_is_not_retried(fleet, client):

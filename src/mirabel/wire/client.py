@@ -75,7 +75,7 @@ class UnavailableError(Exception):
     """No replica answered, or the outcome is unknown. The same request may succeed later."""
 
 
-class _ReplicaFailedError(UnavailableError):
+class ReplicaFailedError(UnavailableError):
     """A replica answered that it cannot serve the request, so the link is not at fault."""
 
 
@@ -318,7 +318,7 @@ class CoordinatorClient:
                 receipt = await self._upload_to_replica(attempt, upload)
             except UnavailableError as error:
                 logger.debug("upload_attempt_failed", extra={"error": str(error)})
-                attempt.may_resume &= not isinstance(error, _ReplicaFailedError)
+                attempt.may_resume &= not isinstance(error, ReplicaFailedError)
                 self._record_failure(attempt.url)
             except Exception as error:
                 if isinstance(error, RefusedError) and error.status == HTTPStatus.UNAUTHORIZED:
@@ -434,7 +434,7 @@ class CoordinatorClient:
         finally:
             connection.detach_transport()
         if receipt not in (None, Receipt(upload.round, upload.box_id, upload.digest)):
-            raise _ReplicaFailedError(f"{url} sent a receipt for another update: {receipt}")
+            raise ReplicaFailedError(f"{url} sent a receipt for another update: {receipt}")
         self._failure_count = 0
         return receipt
 
@@ -478,9 +478,9 @@ class CoordinatorClient:
             except RefusedError as error:
                 if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE or not attempt.offset:
                     raise
-                raise _ReplicaFailedError(f"{attempt.url} has dropped the partial upload") from None
+                raise ReplicaFailedError(f"{attempt.url} has dropped the partial upload") from None
             except UnavailableError as error:
-                if isinstance(error, _ReplicaFailedError) or not attempt.is_resumable:
+                if isinstance(error, ReplicaFailedError) or not attempt.is_resumable:
                     raise
                 await asyncio.sleep(RESUME_DELAY_S)
                 if not await self._advance_offset(attempt, upload):
@@ -688,7 +688,9 @@ class CoordinatorClient:
                 self._failure_count = 0
                 return result
         refusal = next((error for error in errors if isinstance(error, RefusedError)), None)
-        raise refusal or UnavailableError("; ".join(sorted(map(str, errors))))
+        has_reply = any(isinstance(error, ReplicaFailedError) for error in errors)
+        kind = ReplicaFailedError if has_reply else UnavailableError
+        raise refusal or kind("; ".join(sorted(map(str, errors))))
 
     async def _send_hedged(
         self,
@@ -833,5 +835,5 @@ def _create_error(url: str, status: int, reply: ErrorReply) -> Exception:
     is_transient = status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
     if 400 <= status < 500 and not is_transient:
         return RefusedError(status, reply)
-    kind = UnavailableError if status == HTTPStatus.REQUEST_TIMEOUT else _ReplicaFailedError
+    kind = UnavailableError if status == HTTPStatus.REQUEST_TIMEOUT else ReplicaFailedError
     return kind(f"{url}: HTTP {status} {reply.code}: {reply.error}")

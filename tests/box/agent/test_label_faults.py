@@ -15,7 +15,7 @@ from mirabel.box.storage.label_log import LabelLogReader, find_log_end
 from mirabel.box.storage.label_segments import list_segments, pack_position, read_bodies
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.unused_labels import UnusedLabels, UsedLabels
-from mirabel.wire.client import UnavailableError
+from mirabel.wire.client import ReplicaFailedError, UnavailableError
 from tests.support.label_life import LabelJudge, run_faulty_box
 from tests.support.virtual_box import LARGER_MODEL, MODEL
 
@@ -331,7 +331,7 @@ def test_box_that_gets_no_verdict_learns_again(tmp_path, cause, has_heard):
     async def run_history(box):
         async def read_upload_status(upload):
             if upload.round == round_number:
-                raise UnavailableError("the manifest has no readable copy")
+                raise ReplicaFailedError("the manifest has no readable copy")
             return await original(upload)
 
         await box.post_labels(12)
@@ -348,6 +348,22 @@ def test_box_that_gets_no_verdict_learns_again(tmp_path, cause, has_heard):
     assert (len(judge.counted), len(judge.repeated)) == (19, 0 if has_heard else 12)
     assert ("label_use_unknown" in judge.events) != has_heard
     assert ("verdict_query_failed" in judge.events) == (cause == "no_manifest")
+
+
+def test_box_that_hears_of_rounds_between_outages_counts_no_label_twice(tmp_path):
+    async def run_history(box):
+        async def read_upload_status(upload):
+            raise UnavailableError("the link is down")
+
+        await box.post_labels(12)
+        original = box.coordinators.read_upload_status
+        box.coordinators.read_upload_status = read_upload_status
+        for _ in range(6):
+            await box.run_round()
+        box.coordinators.read_upload_status = original
+
+    judge = run_faulty_box(tmp_path, run_history)
+    assert (len(judge.counted), len(judge.repeated)) == (12, 0)
 
 
 def test_running_trainer_reads_the_labels_of_an_undone_round_again(tmp_path):

@@ -40,7 +40,13 @@ from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import GRACE_MAX_S
 from mirabel.wire.boxes import Directive, UploadStatus
-from mirabel.wire.client import RefusedError, UnavailableError, Upload, find_receipt
+from mirabel.wire.client import (
+    RefusedError,
+    ReplicaFailedError,
+    UnavailableError,
+    Upload,
+    find_receipt,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -258,7 +264,7 @@ class Uploader:
         await self._dropper.drop_labels(upload if is_first else None)
 
     async def _fetch_verdict(self, upload: Upload) -> UploadStatus:
-        """An outage has no limit, since no round is lost in it. Rounds with no verdict have one."""
+        """Only replies with no verdict have a limit. A link that fails may yet bring one."""
         context, period_s = self._context, self._context.config.fleet.round_period_s
         if upload.box_id != context.config.id:
             return UploadStatus("unknown", reason=f"the update is of the id {upload.box_id!r}")
@@ -272,9 +278,13 @@ class Uploader:
                         self._query_failures.record_success()
                         return status
                     reason = f"the replica answers {status.state!r}"
-                except (UnavailableError, RefusedError) as error:
+                except (ReplicaFailedError, RefusedError) as error:
                     self._query_failures.record_failure(error)
                     reason = str(error)
+                except UnavailableError as error:
+                    self._query_failures.record_failure(error)
+                    await asyncio.sleep(next(backoffs))
+                    continue
                 failure_times_s.setdefault(self.machine.key.round, time.monotonic())
                 # The first round may have spanned an outage, and early rounds last seconds.
                 times_s = list(failure_times_s.values())[1:]
