@@ -27,7 +27,7 @@ from tools.promise_check.history import (
     UsedLabels,
 )
 from tools.promise_check.label_checks import check_label_use, check_stored_labels
-from tools.promise_check.label_observer import LabelObserver
+from tools.promise_check.label_observer import LabelObserver, is_in_log
 from tools.promise_check.mutations import MUTATIONS
 
 
@@ -109,6 +109,26 @@ def test_the_observer_reads_what_the_product_writes(tmp_path, bits, value):
     used = UsedLabels(0, []), UsedLabels(end, [end - 1], [[1, 5]])
     assert disk.updates == [StoredUpdate(3, upload.digest, 1, not value, *used)]
     assert disk.dropped_count == 6
+
+
+def test_the_observer_finds_the_waiting_labels_of_a_compacted_segment(tmp_path):
+    images = model.generate_traffic_dataset()["images"][:8]
+    record, used = LabelRecord(0.0, Examples(images, *np.zeros((5, 8), int))), ProductUsedLabels()
+    writer = LabelLogWriter(tmp_path, 80 * images[0].nbytes, 1, lambda: used)
+    writer.append_record(record)
+    (log_file := tmp_path / "log").touch()
+    observer = LabelObserver(History(1, Traffic()), "box", tmp_path, log_file)
+    labels, waiting = observer.disk.labels.copy(), pack_position(writer.end) - np.array([5, 1, 0])
+    for _ in range(12):  # with a waiting label in each segment, none is simply deleted
+        end = pack_position(writer.end)
+        used = ProductUsedLabels.create(end, np.union1d(used.list_exceptions(), [*waiting, end]))
+        writer.append_record(record)
+    writer.close()
+    observer.read_files()
+    assert [x.position for x in labels if is_in_log(observer.disk, x)] == waiting.tolist()
+    (tmp_path / "labels" / "000000000001.compacted").unlink()
+    observer.read_files()
+    assert not any(is_in_log(observer.disk, label) for label in labels)
 
 
 def test_every_rule_has_a_planted_violation():

@@ -104,6 +104,7 @@ class BoxDisk(Struct):
     dropped_count: int = 0  # as the box has logged
     is_current: bool = True
     inherited_digest: str | None = None  # of the update that was there at its start
+    compacted_positions: set[int] = set()  # of the labels in compacted segments, at the end
 
 
 class Stall(Struct):

@@ -59,6 +59,19 @@ def decode_labels(body: bytes, end_position: int) -> list[StoredLabel]:
     return list(map(StoredLabel, positions, rows, *columns))
 
 
+def read_compacted_positions(path: Path) -> set[int]:
+    """Its one record lists the offset of each kept record's end, and its body."""
+    content, start = path.read_bytes(), int(path.stem) * _SEGMENT_BYTES_MAX
+    body = content[_RECORD_HEADER.size :]
+    if not body or _RECORD_HEADER.unpack_from(content) != (len(body), zlib.crc32(body)):
+        return set()
+    return {
+        start + offset - index
+        for offset, record in msgspec.msgpack.decode(body)
+        for index in range(len(safetensors.numpy.load(record)["labels"]))
+    }
+
+
 class LabelObserver:
     def __init__(self, history: History, box_id: str, data_directory: Path, log_file: Path) -> None:
         self._history, self._box_id = history, box_id
@@ -103,6 +116,10 @@ class LabelObserver:
         for path in segments:
             with contextlib.suppress(FileNotFoundError):
                 self._read_segment(path)
+        self.disk.compacted_positions = set()
+        for path in self._directory.glob("labels/" + 12 * "[0-9]" + ".compacted"):
+            with contextlib.suppress(FileNotFoundError):
+                self.disk.compacted_positions |= read_compacted_positions(path)
 
     def _read_segment(self, path: Path) -> None:
         offset = self._offsets.get(path.name, 0)
@@ -135,4 +152,5 @@ class LabelObserver:
 
 
 def is_in_log(disk: BoxDisk, label: StoredLabel) -> bool:
-    return label.position // _SEGMENT_BYTES_MAX in disk.segment_numbers
+    is_in_segment = label.position // _SEGMENT_BYTES_MAX in disk.segment_numbers
+    return is_in_segment or label.position in disk.compacted_positions
