@@ -3,6 +3,7 @@ import errno
 import resource
 import signal
 import struct
+import tracemalloc
 import zlib
 from unittest.mock import Mock
 
@@ -18,8 +19,9 @@ from mirabel.box.storage.label_log import (
     LabelLogWriter,
     LabelRecord,
 )
-from mirabel.box.storage.label_segments import pack_position
+from mirabel.box.storage.label_segments import pack_position, read_bodies
 from mirabel.box.training.label_positions import read_labels_again
+from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.unused_labels import UsedLabels
 from tests.support.learning import create_data, load_small_model, serve_examples
 
@@ -235,3 +237,28 @@ def test_lost_labels_of_a_compacted_segment_are_reported(tmp_path, examples, cau
     assert {item for item, _ in reports} == {cause}
     assert sum(count for _, count in reports) == lost_count > 0
     assert report_dropped_labels(tmp_path, used) == []
+
+
+def test_compaction_copies_no_whole_segment(tmp_path):
+    """Such a copy holds the GIL, so the server's loop would wait for it."""
+
+    def measure_peak_bytes(function):
+        tracemalloc.start()
+        try:
+            function()
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    record = LabelRecord(0, Examples(np.zeros((1, 1 << 15), np.uint8), *np.zeros((5, 1), int)))
+    positions, used = [], UsedLabels()
+    with contextlib.closing(LabelLogWriter(tmp_path, 1 << 24, 1, lambda: used)) as writer:
+        while len(list(tmp_path.glob("labels/*"))) < 8:
+            writer.append_record(record)
+            positions.append(pack_position(writer.end))
+        used = UsedLabels.create(positions[-1], np.array(positions[::2]))
+        peak_bytes = measure_peak_bytes(lambda: [writer.append_record(record) for _ in range(64)])
+    path = min(tmp_path.glob("labels/*.compacted"))
+    assert peak_bytes < 2 * path.stat().st_size
+    peak_bytes = measure_peak_bytes(lambda: next(read_bodies(path, 0, 1 << 24)))
+    assert peak_bytes < 1.5 * path.stat().st_size

@@ -38,7 +38,7 @@ from mirabel.box.storage.label_segments import (
     read_row_count,
     unpack_position,
 )
-from mirabel.common.files import remove_obsolete_file, sync_directory, write_atomically
+from mirabel.common.files import open_replacement, remove_obsolete_file, sync_directory
 from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.position_ranges import (
@@ -235,13 +235,13 @@ class LabelLogWriter:
             if (positions := unused[path]) == []:
                 remove_obsolete_file(path)
                 del sizes[path]
-            elif positions and (content := _compact_segment(path, set(positions))):
+            elif positions:
                 with contextlib.suppress(OSError):
-                    write_atomically(new := path.with_suffix(COMPACTED_SUFFIX), content, mode=0o600)
-                    if new != path:
-                        remove_obsolete_file(path)
-                        del sizes[path]
-                    sizes[new], unused[new] = len(content), positions
+                    if byte_count := _compact_segment(path, set(positions)):
+                        if (new := path.with_suffix(COMPACTED_SUFFIX)) != path:
+                            remove_obsolete_file(path)
+                            del sizes[path]
+                        sizes[new], unused[new] = byte_count, positions
             if has_room():
                 return
         for path in sorted(sizes)[:-1]:
@@ -253,30 +253,41 @@ class LabelLogWriter:
                 return
 
 
-def _compact_segment(path: Path, positions: set[int]) -> bytes | None:
-    """Return a file with only the labels at `positions`, or `None` if that gains little."""
-    first, records = get_segment_range(path)[0], []
-    try:
-        bytes_max = _COMPACTED_FRACTION_MAX * path.stat().st_size
+def _compact_segment(path: Path, positions: set[int]) -> int | None:
+    """Write a file with only the labels at `positions`, and return its size. Raise `OSError`.
+
+    Return `None` if that gains little.
+    """
+    first, bytes_max = get_segment_range(path)[0], _COMPACTED_FRACTION_MAX * path.stat().st_size
+    label_count = 0
+
+    def select_records() -> Iterator[tuple[int, bytes]]:
+        nonlocal label_count
         for index, (_, stop, body) in enumerate(read_bodies(path, 0, POSITION_MAX)):
             row_count = read_row_count(body)
             if index == 0 and len(positions) * len(body) / row_count > bytes_max:
-                return None
+                return
             start = stop + 1 - row_count
             rows = [row for row in range(row_count) if first + start + row in positions]
             if len(rows) == row_count:
-                records.append((stop, body))
+                label_count += row_count
+                yield stop, body
             elif rows and (record := _decode_record(body)):
+                label_count += len(rows)
                 for run in np.split(np.array(rows), np.flatnonzero(np.diff(rows) > 1) + 1):
                     part = LabelRecord(record.wall_time_s, record.examples.select_rows(run))
-                    records.append((start + int(run[-1]), _encode_record(part)))
+                    yield start + int(run[-1]), _encode_record(part)
             time.sleep(0)  # releases the GIL to the server's loop
-    except OSError:
-        return None
+
+    parts = encode_compacted(select_records())
     # A damaged record must stay, so that the agent finds its labels lost.
-    is_complete = sum(read_row_count(body) for _, body in records) == len(positions)
-    content = encode_compacted(records)
-    return content if is_complete and len(content) <= bytes_max else None
+    if label_count != len(positions) or (byte_count := sum(map(len, parts))) > bytes_max:
+        return None
+    with open_replacement(path.with_suffix(COMPACTED_SUFFIX), mode=0o600) as file:
+        parts.reverse()
+        while parts:  # freeing them all at once would hold the GIL too
+            file.write(parts.pop())
+    return byte_count
 
 
 class LabelLogReader:

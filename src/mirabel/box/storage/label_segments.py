@@ -11,7 +11,7 @@ import re
 import statistics
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ import msgspec
 
 HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _RECORD_PREFIX = struct.Struct("<IIQ")  # and the length of its safetensors header
+_ARRAY_32, _ARRAY_HEADER = 0xDD, struct.Struct(">BI")  # of MessagePack
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
 COMPACTED_SUFFIX = ".compacted"
 _SEGMENT_BYTES_MAX = 1 << 36
@@ -80,10 +81,16 @@ def is_compacted(path: Path) -> bool:
     return path.name.endswith(COMPACTED_SUFFIX)
 
 
-def encode_compacted(records: Sequence[tuple[int, bytes]]) -> bytes:
-    """`records` are the offset of each record's end, and its body."""
-    content = msgspec.msgpack.encode(records)
-    return HEADER.pack(len(content), zlib.crc32(content)) + content
+def encode_compacted(records: Iterable[tuple[int, bytes]]) -> list[bytes]:
+    """`records` are the offset of each record's end, and its body.
+
+    Return the file in parts, since joining them would hold the GIL while requests wait.
+    """
+    parts, checksum = list(map(msgspec.msgpack.encode, records)), 0
+    parts.insert(0, _ARRAY_HEADER.pack(_ARRAY_32, len(parts)))
+    for part in parts:
+        checksum = zlib.crc32(part, checksum)
+    return [HEADER.pack(sum(map(len, parts)), checksum), *parts]
 
 
 def read_bodies(path: Path, offset: int, offset_max: int) -> Iterator[tuple[int, int, bytes]]:
@@ -92,9 +99,9 @@ def read_bodies(path: Path, offset: int, offset_max: int) -> Iterator[tuple[int,
         yield from _read_frames(path, offset, offset_max)
         return
     for *_, content in _read_frames(path, 0, _SEGMENT_BYTES_MAX, damaged_count_max=0):
-        for stop, body in msgspec.msgpack.decode(content, type=list[tuple[int, bytes]]):
+        for stop, body in msgspec.msgpack.decode(content, type=list[tuple[int, memoryview]]):
             if offset < stop <= offset_max:
-                yield offset, (offset := stop), body
+                yield offset, (offset := stop), bytes(body)
 
 
 def _read_frames(
