@@ -11,6 +11,7 @@ from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import UploadStatus
 from tests.box.agent.conftest import box, fleet  # noqa: F401
 from tests.box.agent.test_label_faults import count_labels, get_segments
+from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
 from tests.support.known_issues import mark_known_issue
 from tests.support.label_life import run_faulty_box
 from tests.support.virtual_box import MODEL
@@ -72,3 +73,14 @@ async def test_box_that_cannot_load_the_current_format_serves_after_a_reboot(box
     await box.boot()
     await box.wait_for_requests("/v1/reports", 4)
     assert box.get_version() == 1
+
+
+@mark_known_issue("with one clock, a long stop cannot be told from a clock that is fast")
+def test_parked_box_with_no_coverage_expires_its_frames(tmp_path):
+    clock = Clock()
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s, clock.error_s = clock.wall_s + 2 * 86_400, None
+    store = open_store(tmp_path, clock)
+    clock.advance(600)
+    store.delete_expired()
+    assert list_kept_numbers(store, 1) == []

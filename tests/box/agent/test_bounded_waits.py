@@ -1,4 +1,4 @@
-"""The agent's reports wait for no disk or stream of labels, and a boot learns the coordinators' time."""
+"""Reports wait for no disk or stream of labels, and a boot learns the coordinators' time."""
 
 import threading
 import time

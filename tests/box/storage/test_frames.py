@@ -206,32 +206,35 @@ def test_coordinator_expires_frames_unless_the_box_disagrees(tmp_path, boot_time
     assert list_kept_numbers(store, 1) == expected
 
 
-@pytest.mark.parametrize(("off_s", "expected"), [(3600, [0]), (2 * 86_400, [])])
-def test_parked_box_with_no_coverage_expires_frames_by_its_own_clock(tmp_path, off_s, expected):
+@pytest.mark.parametrize("error_s", [2 * 86_400, 400 * 86_400])
+def test_fast_clock_with_no_coverage_deletes_no_frame(tmp_path, error_s):
     clock = Clock()
     open_store(tmp_path, clock).add_requests([create_request(0)])
-    clock.wall_s, clock.error_s = clock.wall_s + off_s, None
+    clock.wall_s, clock.error_s = clock.wall_s + error_s, None
     store = open_store(tmp_path, clock)
-    for kept_numbers in ([0], expected):
-        clock.advance(300)
-        store.delete_expired()
-        assert list_kept_numbers(store, 1) == kept_numbers
-    assert bool(count_file_bytes(tmp_path)) == bool(expected)
+    clock.advance(86_000)
+    store.delete_expired()
+    assert list_kept_numbers(store, 1) == [0]
 
 
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
 @pytest.mark.parametrize(
     ("step_s", "has_rebooted", "expected"),
     [(-2 * 86_400, False, [0]), (5, True, [0]), (5, False, []), (3600, True, [])],
     ids=["set back", "resumed from the shutdown", "restart of the program", "real-time clock"],
 )
 def test_unconfirmed_date_counts_only_if_the_clock_ran(
-    tmp_path, monkeypatch, step_s, has_rebooted, expected
+    tmp_path, monkeypatch, step_s, has_rebooted, expected, restart_count
 ):
     clock = Clock()
     open_store(tmp_path, clock).sync_files(is_final=True)
     if has_rebooted:
         monkeypatch.setattr("mirabel.box.storage.frames._read_boot_id", lambda: "other")
     clock.wall_s, clock.error_s = clock.wall_s + step_s, None
+    for _ in range(restart_count):
+        store = open_store(tmp_path, clock)
+        clock.advance(100)
+        store.sync_files(is_final=True)
     open_store(tmp_path, clock).add_requests([create_request(0)])
     clock.wall_s, clock.error_s = clock.wall_s + 2 * 86_400, 0.0
     assert list_kept_numbers(open_store(tmp_path, clock), 1) == expected

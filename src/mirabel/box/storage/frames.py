@@ -6,7 +6,6 @@ is an uptime, so a boot continues from the greatest.
 
 Only wall clocks measure the time for which the box was off. Of the box's and a coordinator's, the
 later one dates a segment and the earlier one expires it, so one wrong clock deletes nothing.
-While no coordinator answers, the box's clock acts alone, unless it is implausible.
 """
 
 import contextlib
@@ -51,9 +50,6 @@ _RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a f
 _UPTIME_SUFFIX = ".uptime"  # of an empty file, which can be renamed on a full disk
 _UPTIME_INTERVAL_S = 10.0  # a crash loses this much uptime
 _FORMAT_1_TOMBSTONE_SUFFIX = ".deleted"
-# At a boot a coordinator has this long, or a sixteenth of `expiry_s`, to correct the box's clock.
-_CONFIRMATION_TIMEOUT_S = 600.0
-_OFF_DURATION_MAX_S = 366 * 86_400.0  # a clock that shows a longer one is taken for wrong
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 _read_boot_clock = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)  # runs in a suspend
@@ -112,7 +108,7 @@ class FrameStore:
         now_s = int(paths[-1].name[:12]) / 1000 if paths else 0.0
         self._uptime_offset_s = now_s - read_monotonic_clock()
         self._uptime_path = max(self._directory.glob(f"*{_UPTIME_SUFFIX}"), default=None)
-        self._uptime_saved_at_s = self._allowed_at_s = self._opened_at_s = now_s
+        self._uptime_saved_at_s = self._allowed_at_s = now_s
         self._boot_id = _read_boot_id()
         self._saved_time_s = -math.inf  # the wall time at which an earlier boot saved the uptime
         with contextlib.suppress(OSError):
@@ -230,7 +226,10 @@ class FrameStore:
         return self._read_monotonic_clock() + self._uptime_offset_s
 
     def _save_uptime(self, uptime_s: float) -> None:
-        path = self._directory / f"{round(1000 * uptime_s):012d}.{self._boot_id}{_UPTIME_SUFFIX}"
+        # Without this boot's id, a restart of the program distrusts the clock too.
+        is_unconfirmed = self._read_coordinator_clock() is None and self._may_clock_be_behind()
+        boot_id = "unconfirmed" if is_unconfirmed else self._boot_id
+        path = self._directory / f"{round(1000 * uptime_s):012d}.{boot_id}{_UPTIME_SUFFIX}"
         if self._uptime_path is not None and self._uptime_path.exists():
             self._uptime_path.rename(path)
         else:
@@ -252,14 +251,8 @@ class FrameStore:
 
     def _get_age_s(self, segment: Segment) -> float:
         uptime_age_s = round(self._read_uptime() - segment.started_at_uptime_s, 3)
-        if not segment.uses_wall_clock:
+        if not segment.uses_wall_clock or (now_s := self._read_coordinator_clock()) is None:
             return uptime_age_s
-        if (now_s := self._read_coordinator_clock()) is None:
-            timeout_s = min(_CONFIRMATION_TIMEOUT_S, self._settings.expiry_s / _SEGMENT_COUNT)
-            has_waited = self._read_uptime() - self._opened_at_s >= timeout_s
-            age_s = self._read_wall_clock() - segment.started_at_s
-            is_plausible = age_s - uptime_age_s < _OFF_DURATION_MAX_S
-            return max(uptime_age_s, age_s) if has_waited and is_plausible else uptime_age_s
         if SET_CLOCK_MIN_S <= (box_time_s := self._read_wall_clock()) < now_s:
             now_s = box_time_s
         return max(uptime_age_s, now_s - segment.started_at_s)
@@ -269,11 +262,14 @@ class FrameStore:
         time_s = self._read_wall_clock()
         if (coordinator_time_s := self._read_coordinator_clock()) is not None:
             return max(time_s, coordinator_time_s)
+        return self._read_uptime() if self._may_clock_be_behind() else time_s
+
+    def _may_clock_be_behind(self) -> bool:
+        time_s = self._read_wall_clock()
         is_behind = time_s < self._saved_time_s - _CLOCK_STEP_MIN_S
         # A box with no real-time clock starts from the time of its shutdown.
         off_duration_s = time_s - self._read_monotonic_clock() - self._saved_time_s
-        is_behind |= self._has_rebooted and off_duration_s < _CLOCK_STEP_MIN_S
-        return self._read_uptime() if is_behind else time_s
+        return is_behind or (self._has_rebooted and off_duration_s < _CLOCK_STEP_MIN_S)
 
     def _is_expired(self, segment: Segment) -> bool:
         return self._get_age_s(segment) >= self._settings.expiry_s
