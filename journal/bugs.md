@@ -374,6 +374,7 @@ A note says so where a part of its bug stays open.
 - [Errors of background tasks were fatal in some and lost in others](bug-background-task-errors.md)
 - [A routine `backup` deleted the intent of a failed `revoke`](bug-backup-forgets-failed-revocation.md)
 - [A black 16-bit colour PNG was refused](bug-black-16-bit-colour-png.md)
+- [Three moments of coverage made labels count twice](bug-brief-coverage-counts-labels-twice.md)
 - [A box at its monthly budget never installed a published model](bug-budget-never-saves-for-publish.md)
 - [A low budget gave a clean camera the night's variant](bug-budget-withholds-stable-model.md)
 - [A canary evicted a variant that a box served, although four numbers were free](bug-canary-evicts-variant-in-use.md)
@@ -382,6 +383,7 @@ A note says so where a part of its bug stays open.
 - [`mirabel run` passed although no round was decided](bug-checker-passes-stalled-rounds.md)
 - [A drift that only labels show moved clean cameras too](bug-clean-camera-gets-tilt-variant.md)
 - [A commit counted a replaced credential's update](bug-close-counts-update-after-enroll.md)
+- [Compacting a large label log made requests late](bug-compaction-stalls-server.md)
 - [The check of `metadata.copy` compared memory with memory](bug-copy-check-reads-page-cache.md)
 - [A corrupt record lost the rest of its segment, unreported](bug-corrupt-label-record.md)
 - [Learning without labels harmed cameras that see one class](bug-crowd-alignment.md)
@@ -400,6 +402,7 @@ A note says so where a part of its bug stays open.
 - [A kill or a full disk lost the report of dropped labels](bug-drop-report-lost.md)
 - [A failed floor device stopped a box that had the current version](bug-failed-floor-device.md)
 - [A gateway on a slow link discarded its own transfers](bug-failover-discards-transfers.md)
+- [One fast clock deleted frames that were seconds old](bug-fast-clock-deletes-frames.md)
 - [One replica with a fast clock deleted fresh manifests](bug-fast-clock-removes-manifests.md)
 - [Waiting labels were dropped from a log that was a fifth full of them](bug-few-waiting-labels-evicted.md)
 - [A failed first update lost every label at the next start](bug-first-update-loses-labels.md)
@@ -423,6 +426,7 @@ A note says so where a part of its bug stays open.
 - [A flipped bit in the stored update lost or repeated labels](bug-label-range-has-no-checksum.md)
 - [A Label Studio task with two annotations failed the export](bug-label-studio-second-annotation.md)
 - [Label Studio's portrait photographs were refused](bug-label-studio-turned-images.md)
+- [A stream of labels kept the agent from its rounds](bug-label-surge-blocks-agent.md)
 - [Labels of mistakes alone put healthy boxes on a worse variant](bug-labels-of-mistakes-found-a-variant.md)
 - [A variant for one task answered the camera's other task](bug-labels-of-one-task-move-another.md)
 - [No number could restore a backup after `--first-version 10^12`](bug-largest-first-version.md)
@@ -447,12 +451,12 @@ A note says so where a part of its bug stays open.
 - [Labels of one class collapsed a public variant](bug-one-class-labels.md)
 - [A stolen operator's credential blocked its own rotation](bug-operator-cancels-its-rotation.md)
 - [One oversized message ended a gRPC stream](bug-oversized-message-ends-stream.md)
-- [A parked box with no coverage kept its frames for another day](bug-parked-box-keeps-frames.md)
 - [A box that could not install a version kept the night's variant by day](bug-pending-version-pins-variant.md)
 - [A PNG with a damaged palette or orientation got an answer](bug-png-chunk-checksums.md)
 - [After a power cut, a repeated post counted twice](bug-power-cut-repeats-label.md)
 - [Adding `progress_dir` with the upgrade made intact disks look lost](bug-progress-dir-hides-old-log.md)
 - [The promise check excused late replies that the product could have caused](bug-promise-check-excuses-own-stalls.md)
+- [The promise check took compacted labels for lost](bug-promise-check-misses-compacted-labels.md)
 - [The README gave the good runs without the bad ones](bug-readme-omits-bad-runs.md)
 - [A restart gave normal cameras the variant of late labels](bug-reboot-moves-cameras-to-late-variant.md)
 - [A short outage of the second record's device voided its proof](bug-record-outage-voids-the-proof.md)
@@ -479,6 +483,7 @@ A note says so where a part of its bug stays open.
 - [A replaced operator's credential still committed a model](bug-replaced-operator-commits.md)
 - [A run's report gave a maximum latency under the deadline beside late replies](bug-report-latency-omits-refusals.md)
 - [A hung disk silenced a box that still served](bug-reports-wait-for-the-disk.md)
+- [A restart of the program made a box trust a clock that had stood still](bug-restart-trusts-slow-clock.md)
 - [A restore and a secret's rotation locked out a parked box](bug-restore-and-rotation-strand-box.md)
 - [After a restore, a revoked token's unlisted boxes joined again](bug-restore-hides-tokens-boxes.md)
 - [A restore from a copy of the directory lowered the version](bug-restore-ignores-other-restore.md)
