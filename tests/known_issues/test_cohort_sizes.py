@@ -2,6 +2,7 @@
 
 import itertools
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from mirabel.wire.client import Upload
 from tests.box.agent.test_round_machine import BASE, create_directive
 from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.support.known_issues import mark_known_issue
+from tests.support.selection import FOG, NIGHT, create_signature
 
 PERIOD_S, REPORT_INTERVAL_S, UPLOAD_LEAD_S = 120, 10, 3
 PAYLOAD = encode_update(None, TrainingRecord((1, 0), (0, 0), (0.5, 0.5), 1), np.zeros(1))
@@ -129,3 +131,14 @@ async def test_boxes_that_cannot_upload_take_only_their_share_of_the_cohort():
         box.has_budget = False
     counts = [fleet.run_round() for _ in range(10)]
     assert np.mean(counts[4:]) >= 4  # the other 16 boxes' share is 5.3
+
+
+@mark_known_issue("all alarmed boxes of the stable model are one group, whatever their signatures")
+async def test_three_boxes_of_a_small_drift_are_invited_beside_a_large_one():
+    fleet = SampledFleet(box_count=60, cohort_size=10)
+    for box in fleet.boxes:
+        signature = create_signature(FOG if box.index < 3 else NIGHT, box.index)
+        focus = box.selector.get_focus()._replace(drift_scores=(20, 0), signature=signature)
+        box.selector.get_focus = Mock(return_value=focus)
+    fleet.run_round()
+    assert [box.machine.invitation.is_invited for box in fleet.boxes[:3]] == [True] * 3

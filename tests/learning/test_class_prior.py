@@ -85,10 +85,10 @@ def test_encoded_mix_has_a_bounded_size_and_keeps_the_shares(class_count):
     np.testing.assert_allclose(decode_shares(task, content), measure_shares(task, labels), 0.01)
 
 
-@pytest.mark.parametrize("share", [1.0, 0.9])
-def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share):
+def measure_skewed_round(share, gate_data):
+    """Return the error before and after a round in which `share` of the labels are of class 0."""
     model, weights = learning.load_small_model(), learning.train_small_model()
-    table = RoundCloser(model, POLICY, learning.create_data(300, 1)).create_table(weights)
+    table = RoundCloser(model, POLICY, gate_data).create_table(weights)
     generator = np.random.default_rng(0)
     data, test_data = learning.create_data(2400, 2), learning.create_data(2000, 3)
     for inputs in (data.inputs, test_data.inputs):  # the drift leaves some answers wrong
@@ -106,7 +106,12 @@ def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share)
             learner.run_step(step)
         delta += decode_update(model, learner.build_update())[1] / 3
     trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
-    before, after = (measure_errors(model, item, test_data)[0] for item in (weights, trained))
+    return [measure_errors(model, item, test_data)[0] for item in (weights, trained)]
+
+
+@pytest.mark.parametrize("share", [1.0, 0.9])
+def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share):
+    before, after = measure_skewed_round(share, learning.create_data(300, 1))
     assert after <= before + 0.005
 
 

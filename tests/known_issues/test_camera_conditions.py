@@ -1,0 +1,65 @@
+"""Cameras that get or keep the wrong model, and late labels that train the wrong one."""
+
+import numpy as np
+import pytest
+
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.unused_labels import UsedLabels
+from mirabel.learning.variants.late_labels import describe_unused_labels
+from tests.learning.test_camera_evidence import create_night_bus, create_tilted_bus
+from tests.learning.test_label_turns import create_night_selector, list_turn_rounds
+from tests.support import conditions
+from tests.support.conditions import FRONT, REAR, TICK_S, TILT_VARIANT, Bus, draw_frames
+from tests.support.known_issues import mark_known_issue
+
+
+@mark_known_issue("a camera with no frames follows its box, unless the model trains scales")
+def test_new_camera_of_a_model_that_trains_whole_starts_on_the_stable_model():
+    assert REAR + 1 in create_night_bus(trains_scales=False).selector.stable_cameras
+
+
+@mark_known_issue("the ended drifts of the label filter are only in memory")
+def test_late_labels_stay_out_of_the_present_variant_after_a_reboot():
+    bus = create_night_bus(labelled=(FRONT,))
+    frames, indices = draw_frames(bus.generator, "bright_fog", 100)
+    bus.post_labels(FRONT, frames, indices)
+    examples = Examples(frames, *[np.zeros(100, np.int64)] * 5)
+    bus.reboot()
+    for _ in range(4):
+        bus.run(TICK_S, "night", labelled=(FRONT,))
+        if bus.selector.needs_unused_labels(1, UsedLabels(), bus.now_s):
+            rows = describe_unused_labels([(examples, np.arange(1, 101))], UsedLabels())
+            bus.selector.observe_unused_labels(rows, 1, bus.now_s)
+    assert bus.selector.get_focus().label_filter.select_rows(examples).sum() == 0
+
+
+@mark_known_issue("only labels end a drift that keeps the signature")
+def test_variant_ends_with_a_drift_that_keeps_the_signature(monkeypatch):
+    def draw_scratched_frames(generator, condition, count):
+        frames, indices = draw_frames(generator, condition, count)
+        if condition == "tilt":
+            frames[:, 8, 6:10] = 120
+        return frames, indices
+
+    monkeypatch.setattr(conditions, "draw_frames", draw_scratched_frames)
+    bus = create_tilted_bus()
+    if bus.get_models() != (TILT_VARIANT, 0):
+        pytest.fail(f"models during the drift = {bus.get_models()}")
+    bus.run(120, "day")
+    assert bus.get_models() == (0, 0)
+
+
+@mark_known_issue("a camera with no history is compared with the gate's frames until 16 labels")
+def test_clean_camera_that_is_unlike_the_gates_frames_is_not_drifted():
+    bus = Bus(offers=())
+    bus.run(10, "haze")
+    bus.post_labels(FRONT, *draw_frames(bus.generator, "haze", 15))
+    bus.run(10, "haze")
+    assert FRONT not in dict(bus.selector.get_focus().drifted_cameras)
+
+
+@mark_known_issue("the boxes of a variant with under eight contributors take their turns together")
+def test_three_of_seven_boxes_train_their_variant_in_every_round():
+    selector = create_night_selector(7)
+    turns = [list_turn_rounds(selector, seed, 4) for seed in range(7)]
+    assert min(sum(number not in item for item in turns) for number in range(4)) >= 3

@@ -1,0 +1,27 @@
+"""Cameras and labels that have one class."""
+
+from tests.learning.test_class_prior import measure_skewed_round
+from tests.support.alignment import Fleet, create_frames
+from tests.support.known_issues import mark_known_issue
+from tests.support.scales import measure_errors
+
+
+@mark_known_issue("with no gate data, a model that trains whole has no class mix to keep")
+def test_labels_of_one_class_do_not_harm_a_model_with_no_gate_data():
+    before, after = measure_skewed_round(1.0, None)
+    assert after <= before + 0.005
+
+
+def create_fog_of_one_texture(seed):
+    data = create_frames(768, seed, has_fog=True)
+    return data.select_rows((data.labels[0] == 2).nonzero()[0][:64])
+
+
+@mark_known_issue("an alignment whose answers have one class is not uploaded")
+def test_cameras_that_see_one_class_found_a_variant_that_gains_20_points():
+    fleet, data = Fleet(3), create_fog_of_one_texture(9)
+    updates = {str(i): fleet.train_box(i, create_fog_of_one_texture(i).inputs) for i in range(3)}
+    if any(updates.values()):
+        fleet.close_round(updates)
+    errors = [measure_errors(fleet.model, item, data)[0] for item in fleet.base.weights.values()]
+    assert min(errors) <= errors[0] - 0.2
