@@ -426,7 +426,7 @@ A note says so where a part of its bug stays open.
 - [A flipped bit in the stored update lost or repeated labels](bug-label-range-has-no-checksum.md)
 - [A Label Studio task with two annotations failed the export](bug-label-studio-second-annotation.md)
 - [Label Studio's portrait photographs were refused](bug-label-studio-turned-images.md)
-- [A stream of labels kept the agent from its rounds](bug-label-surge-blocks-agent.md)
+- [A stream of labels keeps the agent from its rounds](bug-label-surge-blocks-agent.md) (open)
 - [Labels of mistakes alone put healthy boxes on a worse variant](bug-labels-of-mistakes-found-a-variant.md)
 - [A variant for one task answered the camera's other task](bug-labels-of-one-task-move-another.md)
 - [No number could restore a backup after `--first-version 10^12`](bug-largest-first-version.md)

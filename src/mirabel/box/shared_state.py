@@ -132,9 +132,6 @@ class _ExampleRing:
         self._write_offset = _allocate_counters(1)
         self._read_offset = _allocate_counters(1)
 
-    def count_rows(self) -> int:
-        return (self._write_offset[0] - self._read_offset[0]) // self._record_bytes
-
     def has_capacity(self, row_count: int) -> bool:
         stop = self._write_offset[0] + row_count * self._record_bytes
         return stop - _round_down_to_page(self._read_offset[0]) <= len(self._memory)
@@ -366,9 +363,6 @@ class SharedState:
             backlog=tuple(self.backlog[tasks]),
             alarm_task_indices=tuple(np.flatnonzero(self.drift_alarms[tasks]).tolist()),
         )
-
-    def count_examples(self) -> int:
-        return self._examples.count_rows()
 
     def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> CameraExamples:
         """Remove and return the oldest examples, possibly none. Only one process may call this."""

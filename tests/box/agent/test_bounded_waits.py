@@ -1,4 +1,4 @@
-"""Reports wait for no disk or stream of labels, and a boot learns the coordinators' time."""
+"""The agent's reports wait for no disk, and a boot learns the coordinators' time."""
 
 import threading
 import time
@@ -7,7 +7,6 @@ import pytest
 
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.storage.frames import FrameSettings
-from mirabel.learning.variants.selection import VariantSelector
 from mirabel.wire.boxes import Directive
 from tests.support.fake_coordinator import FakeReplica
 from tests.support.waiting import wait_until_async
@@ -63,20 +62,3 @@ async def test_box_that_boots_from_its_floor_learns_the_coordinators_time(
     await box.boot(server=ServerSettings(stored_frames=FrameSettings()), **options)
     time_s = await wait_until_async(box.state.read_coordinator_clock)
     assert time_s == pytest.approx(time.time(), abs=5)
-
-
-async def test_labels_that_arrive_during_a_flush_wait_for_the_next(box, fleet, monkeypatch):
-    def record_label():
-        box.state.record_label(bytes(fleet.model.spec.input_bytes), 0, 0, False, 1)
-
-    def observe_labels(selector, examples, now_s):
-        flush_times_s.append(now_s)
-        if len(flush_times_s) < 3:
-            record_label()
-
-    flush_times_s = []
-    monkeypatch.setattr(VariantSelector, "observe_labels", observe_labels)
-    await box.boot()
-    record_label()
-    await wait_until_async(lambda: len(flush_times_s) == 3)
-    assert len(set(flush_times_s)) == 3

@@ -127,9 +127,7 @@ class Agent:
         state = self._context.shared_state
         self._observed_label_count = sum(state.labelled)
         state.record_label_flush(now_s)
-        example_count = state.count_examples()  # more may arrive faster than they are observed
-        while example_count > 0 and (examples := state.read_examples(_EXAMPLE_BYTES_MAX)):
-            example_count -= len(examples)
+        while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
             self._selector.observe_labels(examples, now_s)
         self._review_choice(now_s)
         self._uploader.observe_labels()
