@@ -6,7 +6,7 @@ import pytest
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.training import alignment
 from mirabel.learning.training.crowds import may_lose_answers
-from tests.support.alignment import anchor_version_1
+from tests.support.alignment import ALARM, FOG, ON_VARIANT, Fleet, anchor_version_1
 
 MIXED = np.arange(120) % 10
 
@@ -62,5 +62,23 @@ def test_higher_confidence_does_not_excuse_the_loss_of_a_crowd(kept_count, has_e
         alignment._Answers(np.stack([textures, rows % 2]), np.full(32, confidence))
         for textures, confidence in ((0 * rows, 0.5), ((rows % 3 + 1) * (rows >= kept_count), 0.8))
     ]
+    aligner._finish_batch(np.ones((2, 1)))
+    assert (aligner.estimate is not None) == has_estimate
+
+
+@pytest.mark.parametrize(
+    ("focus", "has_estimate"),
+    [
+        pytest.param(ALARM._replace(drift_scores=(20, 0)), True, id="alarm_of_texture"),
+        pytest.param(ON_VARIANT._replace(variant_task_indices=(0,)), True, id="variant_of_texture"),
+        pytest.param(ALARM._replace(drift_scores=(0, 20)), False, id="alarm_of_tint"),
+        pytest.param(ALARM, False, id="alarm_of_both"),
+    ],
+)
+def test_only_the_tasks_of_the_drifted_cameras_need_their_classes(focus, has_estimate):
+    fleet, rows = Fleet(1), np.arange(32)
+    fleet.train_box(0, FOG.inputs[:1], focus=focus)
+    aligner, answers = fleet.learners[0]._learner._aligner, np.stack([rows % 4, 0 * rows])
+    aligner._answers = [alignment._Answers(answers, np.full(32, item)) for item in (0.5, 0.8)]
     aligner._finish_batch(np.ones((2, 1)))
     assert (aligner.estimate is not None) == has_estimate

@@ -65,6 +65,8 @@ class Aligner:
         self._round_batch_count = 0
         self.has_labelled_base = False  # labels have moved the base away from the stable model
         self._has_aligned_base = False  # a variant that only alignment has made
+        # Of the drifted cameras; empty if unknown. Another task may have one answer on every frame.
+        self.task_indices = frozenset[int]()
         self.discard_frames()
 
     def discard_frames(self) -> None:
@@ -165,9 +167,9 @@ class Aligner:
         gains, self.estimate = np.concatenate(self._confidence_gains), None
         gain, error = float(gains.mean()), gains.std() / math.sqrt(len(gains))
         before, after = np.concatenate(self._labels, axis=2)
-        if may_lose_answers(
-            self._model.spec.tasks, before, after, self._stable[scales.ANCHOR_LABELS]
-        ):
+        tasks, gate_labels = self._model.spec.tasks, self._stable[scales.ANCHOR_LABELS]
+        rows = [i for i in range(len(tasks)) if i in self.task_indices or not self.task_indices]
+        if may_lose_answers([tasks[i] for i in rows], before[rows], after[rows], gate_labels[rows]):
             gain = 0.0
         fraction = min(max(gain / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
         if gain - error <= _CONFIDENCE_GAIN_MIN:

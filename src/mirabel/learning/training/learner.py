@@ -193,8 +193,15 @@ class LocalLearner:
         if self._aligner is not None and self._drifted_cameras:
             self._aligner.add_frames(frames)
 
-    def set_input_drift(self, cameras: tuple[tuple[int, float], ...], is_alarmed: bool) -> None:
-        """`cameras` have their onsets. `is_alarmed` means that the base does not fit them."""
+    def set_input_drift(
+        self, cameras: tuple[tuple[int, float], ...], task_indices: frozenset[int], is_alarmed: bool
+    ) -> None:
+        """`cameras` have their onsets, and ask for `task_indices`.
+
+        `is_alarmed` means that the base does not fit them.
+        """
+        if self._aligner is not None:
+            self._aligner.task_indices = task_indices
         if self._aligner is not None and not self._drifted_cameras.issubset(cameras):
             self._aligner.discard_frames()
             if (state := self._round) and state.estimate:

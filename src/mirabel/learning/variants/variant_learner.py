@@ -182,7 +182,9 @@ class VariantLearner:
         if self._earlier_positions and not focus.earlier_variants:
             self._learner.defer_restored_examples(np.array(self._earlier_positions))
             self._earlier_positions = []
-        self._learner.set_input_drift(focus.drifted_cameras, focus.is_alarmed)
+        alarmed = (task for task, score in enumerate(focus.drift_scores) if score >= CERTAIN_SCORE)
+        tasks = frozenset((*alarmed, *focus.variant_task_indices))
+        self._learner.set_input_drift(focus.drifted_cameras, tasks, focus.is_alarmed)
         self._learner.is_founding = max(focus.drift_scores, default=0) >= CERTAIN_SCORE
         self._learner.is_late = focus.is_late
         for task, onset_s in enumerate(focus.onsets_s[: self._model.task_count]):
