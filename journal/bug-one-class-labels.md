@@ -44,3 +44,6 @@ The whole model's rows of two and of all classes also precede the shortening.
 **Cost.** A variant no longer gains from its boxes' own class mix. With 20 simulated boxes, `stadium_exit` has 0.4 point more bad answers over seeds 811 to 814 (1.2 more to 0.2 fewer),
 `drift_only` 0.4 more on one seed, and `ordinary_day` 0.1 fewer. With 200 labels, the eight drifts of `benchmarks/photographs/unlabelled.py` end at 46.9% wrong against 46.8%, with a weak version 1 of two epochs
 on 40,000 frames (55.5% frozen); water droplets lost 2.6. That run also precedes that rule. A directive has up to 64 more bytes a task, before their encoding. A drift that only shows as errors on one class is not learned until other classes have labels.
+
+An independent test (a model) then gave three real boxes with ResNet-18 four or five uneven classes of ten, and labels on 60% of their frames. From 10 to 75 s after a tilt, they gained 16 points on version 1, against 40
+with 0.5.0 (two runs each). Under sodium light they gained 11 against 26 (one run). On frames of all classes, their variants then gained 9 and 15 points, where those of 0.5.0 lost 4 and 2.
