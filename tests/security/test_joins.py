@@ -319,6 +319,20 @@ async def test_box_that_its_tokens_revocation_listed_returns_after_a_restore(fle
     assert await fleet.read_version("a") > 1
 
 
+@pytest.mark.parametrize("restores_again", [False, True])
+async def test_revocation_that_is_repeated_after_a_restore_readmits_no_unlisted_box(
+    fleet, restores_again
+):
+    token_id = await join_after_backup_and_restore(fleet, "thief", revokes_token=True)
+    backup_file = fleet.directory / "later.zip"
+    await asyncio.to_thread(write_backup, fleet.replica.operator, backup_file)
+    assert (await fleet.run_command("join-token", "--revoke", token_id))["box_ids"] == []
+    if restores_again:
+        await restore_replica(fleet.replica, backup_file, 2_000_000_000)
+    with pytest.raises(OperationError, match="was revoked after a restore"):
+        await fleet.join_box("thief")
+
+
 def erase_revocation_versions(layout):
     """Leave the records as release 0.5.0 or an interrupted command does."""
     directory = layout.operator_config_file.with_name("join-token-revocation-versions")

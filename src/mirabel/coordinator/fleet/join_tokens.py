@@ -32,14 +32,14 @@ class StoredToken(Message, frozen=True, kw_only=True):
     is_revoked: bool = False
     renewal_count: int = 0  # the revision for a `Precondition`, which no join changes
     last_command_id: int | None = None
-    # Of the last restore before its revocation, which listed only the boxes in that store.
+    # Of the last restore before its last revocation, which listed only the boxes in that store.
     revoked_restored_version: int = 0
     authority_ids: tuple[str, ...] = ()  # that the fleet trusted at its creation; empty in 0.5.0
 
     def mark_revoked(self, restored_version: int) -> Self:
-        if self.is_revoked:
-            return self
-        return replace(self, is_revoked=True, revoked_restored_version=restored_version)
+        """A repeated revocation counts, since the earlier one may have listed no boxes."""
+        version = max(self.revoked_restored_version, restored_version)
+        return replace(self, is_revoked=True, revoked_restored_version=version)
 
     def has_ended(self, authorities: Authorities) -> bool:
         """It ends when a later authority signs."""
