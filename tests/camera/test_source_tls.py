@@ -3,9 +3,11 @@
 import contextlib
 import socketserver
 import ssl
+from unittest.mock import Mock
 
 import pytest
 
+from mirabel.camera.playlists import PlaylistDownloader
 from mirabel.camera.source import VideoSource
 from mirabel.security.certificates import create_authority, issue_certificate
 from tests.support.commands import run_command
@@ -105,13 +107,24 @@ def test_ca_file_applies_to_the_segments_of_a_playlist(tmp_path, is_trusted):
     assert bool(paths) == is_trusted
 
 
-def test_segments_are_relative_to_the_redirected_playlist(tmp_path):
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+def test_segments_are_relative_to_the_redirected_playlist(tmp_path, encoding):
     (directory := tmp_path / "door").mkdir()
     write_numbered_video(directory / "0.ts", range(5))
-    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,\n0.ts\n#EXT-X-ENDLIST\n"
-    (directory / "video.m3u8").write_text(playlist)
+    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:0.2,arrière\n0.ts\n#EXT-X-ENDLIST\n"
+    (directory / "video.m3u8").write_text(playlist, encoding)
     context = create_server_context(tmp_path, "127.0.0.1")
     with run_file_server(tmp_path, tls_context=context) as (url, _):
         location = f"{url}/video.m3u8?redirect=%2Fdoor%2Fvideo.m3u8"
         source = VideoSource(location, 30.0, raise_report, tmp_path / "ca.pem")
         assert len(list(source.generate_frames())) == 5
+
+
+@pytest.mark.parametrize("host", ["camera.example", "[::1]", "camera.example:8443"])
+def test_password_of_an_https_playlist_is_not_offered_over_http(monkeypatch, host):
+    downloader = PlaylistDownloader(None, 1.0)
+    monkeypatch.setattr(downloader._opener, "open", Mock(side_effect=ConnectionRefusedError))
+    downloader.open_file(f"https://admin:secret@{host}/video.m3u8", 0, {})
+    find_password = downloader._passwords.find_user_password
+    assert find_password("camera", f"https://{host}/0.ts") == ("admin", "secret")
+    assert find_password("camera", f"http://{host.removesuffix(':8443')}/0.ts") == (None, None)

@@ -52,10 +52,12 @@ def test_irregular_camera_without_timestamps_has_no_stale_frame(interval_s):
         assert clock.add_frame(time_s) == time_s
 
 
-def test_camera_without_timestamps_may_lower_its_frame_rate():
+@pytest.mark.parametrize("delayed_count", [3, 5])
+def test_backlog_of_a_link_that_nearly_stalls_keeps_its_capture_times(delayed_count):
     clock = ArrivalClock()
-    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10), *range(300, 400))]
-    assert [time_s for time_s in times_s if clock.add_frame(time_s) != time_s] == [11.0, 12.0]
+    stalls = [(10.01 + index, 11.0 + index) for index in range(delayed_count)]
+    for captured_at_s, arrived_at_s in simulate_link(5.0, stalls, frame_count=300):
+        assert clock.add_frame(arrived_at_s) == pytest.approx(captured_at_s, abs=0.1)
 
 
 def list_stale_times(frames, has_fragments=False):

@@ -6,7 +6,7 @@ import av
 import pytest
 
 from mirabel.camera.source import VideoSource
-from mirabel.camera.timing import STALE_AGE_S, AgeLimit, TimestampClock
+from mirabel.camera.timing import STALE_AGE_S, AgeLimit, ArrivalClock, TimestampClock
 from mirabel.common.errors import InputError
 from tests.support.known_issues import mark_known_issue
 from tests.support.video_links import check_faulty_link
@@ -61,3 +61,19 @@ def test_camera_with_b_frames_may_lower_its_frame_rate():
         limit.add_frame(time_s)
         age_s = decoded_at_s - clock.add_frame(time_s, decoded_at_s)
     assert age_s <= limit.get_age_max_s()
+
+
+@mark_known_issue("with no timestamps, a much lower frame rate looks like a link that stalls")
+def test_camera_without_timestamps_may_lower_its_frame_rate():
+    clock = ArrivalClock()
+    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10), *range(300, 400))]
+    assert {time_s for time_s in times_s if clock.add_frame(time_s) != time_s} <= {11.0, 12.0}
+
+
+@mark_known_issue("stalls that are longer than the time between them look like long fragments")
+def test_flapping_link_does_not_raise_the_age_limit_of_short_fragments():
+    limit = AgeLimit(has_fragments=True)
+    for index in range(200):  # the link works for the first second of every four
+        time_s = index / 10
+        limit.add_packet(time_s if time_s % 4 < 1 else time_s // 4 * 4 + 4)
+    assert limit.get_age_max_s() <= STALE_AGE_S + 0.1

@@ -17,7 +17,9 @@ _PLAYLIST_URL = re.compile(r'^[^#\s].*|(?<=URI=")[^"]+', re.MULTILINE)
 
 def _resolve_urls(playlist: bytes, base_url: str) -> bytes:
     """FFmpeg does not learn of a redirect, and would resolve them against the former URL."""
-    return _PLAYLIST_URL.sub(lambda url: urljoin(base_url, url[0]), playlist.decode()).encode()
+    text = playlist.decode(errors="surrogateescape")
+    text = _PLAYLIST_URL.sub(lambda url: urljoin(base_url, url[0]), text)
+    return text.encode(errors="surrogateescape")
 
 
 class PlaylistDownloader:
@@ -49,7 +51,9 @@ class PlaylistDownloader:
         host = parts.netloc.rpartition("@")[2]
         if parts.username:
             credentials = unquote(parts.username), unquote(parts.password or "")
-            self._passwords.add_password(None, f"{parts.scheme}://{host}/", *credentials)
+            # With no port, the password would also match a redirect from https to http.
+            port = ":443" if parts.scheme == "https" and not parts.port else ""
+            self._passwords.add_password(None, f"{parts.scheme}://{host}{port}/", *credentials)
         request = urllib.request.Request(parts._replace(netloc=host).geturl())
         start, end = int(options.get("offset", 0)), int(options.get("end_offset", 0))
         if end:

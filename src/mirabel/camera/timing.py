@@ -12,7 +12,6 @@ _INTERVAL_SAMPLE_COUNT = 50
 _CLOCK_DRIFT_MAX = 0.002  # the fraction by which a camera's clock may run slow
 _CATCH_UP_WINDOW_S = 1.0
 _CATCH_UP_RATE_MIN = 0.05  # seconds of backlog a second
-_STALL_COUNT_MAX = 2  # more stalls in a row, with one frame between them, are a lower frame rate
 _HELD_FRAME_COUNT = 3  # FFmpeg's demuxer and parser hold a frame each; the third is a margin
 _FRAGMENT_GAP_MIN_S = STALE_AGE_S / 2
 _FRAGMENT_SAMPLE_COUNT = 4
@@ -89,16 +88,10 @@ class ArrivalClock:
         self._interval_s = math.inf
         self._arrived_at_s = self._captured_at_s = math.inf
         self._checkpoint: tuple[float, float] | None = None  # an arrival in a backlog, and its lag
-        self._stall_count = 0  # in a row
 
     def add_frame(self, arrived_at_s: float) -> float:
         lag_s = arrived_at_s - self._captured_at_s - self._interval_s
-        is_stall = arrived_at_s - self._arrived_at_s > STALE_AGE_S + 2 * self._interval_s
-        self._stall_count = self._stall_count + 1 if is_stall else 0
-        if self._stall_count > _STALL_COUNT_MAX:
-            self._checkpoint, self._stall_count = None, 0
-            self._arrivals_s.append(self._arrived_at_s)
-        elif is_stall:
+        if arrived_at_s - self._arrived_at_s > STALE_AGE_S + 2 * self._interval_s:
             self._checkpoint = arrived_at_s, lag_s
             self._arrivals_s.clear()
         elif lag_s <= 0.0:
