@@ -150,3 +150,41 @@ async def test_recovery_beside_a_ready_majority_first_verifies_every_history(mon
     recovery = Recovery(ReplicaSet("a", "abc", None, ListingPeers()), blobs, HeadView())
     await recovery.recover_data(2, disk_is_current=True)
     assert set(blobs.list_keys()) == set(CONTENTS)
+
+
+class FailingPeers:
+    """`b` dies at the first read, which `c` fails too. `c` lists the blobs in `shared_names`."""
+
+    def __init__(self, shared_names, is_ready):
+        self._shared_names, self._is_ready, self._has_failed = shared_names, is_ready, False
+
+    async def call(self, replica_id, request, payload=b""):
+        if isinstance(request, Recover) and not (self._has_failed and replica_id == "b"):
+            names = "bc" if replica_id == "b" else self._shared_names
+            blobs = tuple(key for key, name in CONTENTS.items() if name in names)
+            return Reply(incarnations={}, blobs=blobs, ready=self._is_ready), b""
+        if replica_id == "c" and self._has_failed:
+            return Reply(incarnations={}), CONTENTS[request.key].encode()
+        if not self._has_failed:
+            self._has_failed = replica_id == "c" or CONTENTS[request.key] not in self._shared_names
+        raise UnavailableError(f"{replica_id} is unreachable")
+
+
+@pytest.mark.parametrize(
+    ("shared_names", "is_ready", "does_recover"),
+    [("bc", True, True), ("c", True, False), ("bc", False, False)],
+)
+async def test_peer_that_dies_during_the_copy_is_needed_only_for_blobs_of_a_minority(
+    shared_names, is_ready, does_recover
+):
+    blobs = BlobStore(SimulatedDisk(Random(0)))
+    replicas = ReplicaSet("a", "abc", None, FailingPeers(shared_names, is_ready))
+    recovery = Recovery(replicas, blobs, HeadView())
+    with pytest.raises(UnavailableError, match="b is unreachable"):
+        await recovery.recover_data(2, disk_is_current=False)
+    errors = await asyncio.gather(recovery.recover_data(2, False), return_exceptions=True)
+    if does_recover:
+        assert errors == [None]
+        assert set(blobs.list_keys()) == set(CONTENTS)
+    else:
+        assert "needs an answer from b" in str(errors[0])

@@ -12,7 +12,9 @@ between the two collections, all counted peers had the disks that their second a
 Likewise, an item is skipped only if each of its holders failed to read it before that instant.
 
 A peer may list a file that is damaged and that it has not read since. So recovery counts no listing
-as a copy, and fetches everything that this replica lacks.
+as a copy, and fetches everything that this replica lacks. That can take long, so it begins with
+what only a minority lists. A peer that fails after that is no longer needed: a retry copies from
+the others, if they are a ready majority with this replica.
 """
 
 import asyncio
@@ -126,6 +128,7 @@ class _PeerReader:
 class Recovery:
     def __init__(self, replicas: ReplicaSet, blobs: BlobStore, view: HeadView) -> None:
         self._failed_boot_ids: dict[BlobKey, set[str]] = defaultdict(set)
+        self._has_minority_blobs = False  # an attempt has copied what only a minority listed
         self._replicas = replicas
         self._blobs = blobs
         self._view = view
@@ -151,7 +154,9 @@ class Recovery:
                 replica_count, states.count(True), states.count(False)
             )
 
-        if not may_omit(()):
+        ready_count = sum(reply.ready for reply in inventories.values())
+        may_resume = self._has_minority_blobs and ready_count + 1 >= self._replicas.majority
+        if not (may_omit(()) or may_resume):
             silent = [item for item in self._replicas.peer_ids if item not in inventories]
             raise UnavailableError(
                 f"this disk may be old, and recovering it needs an answer from {', '.join(silent)}"
@@ -160,7 +165,7 @@ class Recovery:
             if reply.head is not None:
                 self._view.observe_head(reply.head, reply.remaining_s)
         # Where no round waits for this replica, it is ready only once it has read every file.
-        if sum(reply.ready for reply in inventories.values()) >= self._replicas.majority:
+        if ready_count >= self._replicas.majority:
             while self._blobs.has_unverified_blobs:
                 await self._blobs.verify_next_blobs()
 
@@ -179,13 +184,22 @@ class Recovery:
     async def _copy_missing(
         self, inventories: Mapping[str, Reply], reader: _PeerReader, disk_is_current: bool
     ) -> None:
+        missing = self._find_missing(inventories)
+        minority_items = {
+            item: holders
+            for item, holders in missing.items()
+            if len(holders) < self._replicas.majority
+        }
         try:
-            unreadable = await self._copy_items(self._find_missing(inventories), reader)
+            unreadable = await self._copy_items(minority_items | missing, reader)
         except OSError as error:
             if error.errno != errno.ENOSPC or not disk_is_current:
                 raise
             logger.warning("recovery_disk_full", extra={"error": str(error)})
             return
+        finally:
+            if not disk_is_current:  # otherwise too few peers may have answered
+                self._has_minority_blobs |= all(item in self._blobs for item in minority_items)
         if not disk_is_current:
             self._check_unreadable(unreadable, inventories)
         for key in unreadable:
