@@ -131,6 +131,23 @@ def test_the_observer_finds_the_waiting_labels_of_a_compacted_segment(tmp_path):
     assert not any(is_in_log(observer.disk, label) for label in labels)
 
 
+@pytest.mark.parametrize("damaged_offset", [0, 100], ids=["length", "body"])
+def test_the_observer_reads_the_records_after_a_damaged_one(tmp_path, damaged_offset):
+    images = model.generate_traffic_dataset()["images"]
+    writer = LabelLogWriter(tmp_path, 1 << 20)
+    for row in (9, 3):
+        columns = map(np.array, ([0], [4], [False], [7], [0]))
+        writer.append_record(LabelRecord(0.0, Examples(images[[row]], *columns)))
+    writer.close()
+    (segment,) = tmp_path.glob("labels/" + 12 * "[0-9]")
+    content = bytearray(segment.read_bytes())
+    content[damaged_offset] ^= 1
+    segment.write_bytes(content)
+    (log_file := tmp_path / "log").touch()
+    disk = LabelObserver(History(1, Traffic()), "box", tmp_path, log_file).disk
+    assert disk.labels == [StoredLabel(pack_position(writer.end), 3, 0, 4, 7, 0)]
+
+
 def test_every_rule_has_a_planted_violation():
     source = "".join(path.read_text() for path in Path(model.__file__).parent.glob("*_checks.py"))
     rules = set(re.findall(r'add_violation\(\s*"([^"]+)"', source))

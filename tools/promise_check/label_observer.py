@@ -5,6 +5,7 @@ import contextlib
 import json
 import struct
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,7 @@ from tools.promise_check.history import BoxDisk, History, StoredLabel, StoredUpd
 
 _POLL_INTERVAL_S = 0.15
 _RECORD_HEADER = struct.Struct("<II")  # the length and the CRC-32
+_TEXT_OFFSET = _RECORD_HEADER.size + 8  # of the JSON header of safetensors, in a record
 _DECODING_ERRORS = (ValueError, LookupError, TypeError, zlib.error, zstandard.ZstdError)
 _SEGMENT_BYTES_MAX = 1 << 36
 _ROWS = {
@@ -70,6 +72,20 @@ def read_compacted_positions(path: Path) -> set[int]:
         for offset, record in msgspec.msgpack.decode(body)
         for index in range(len(safetensors.numpy.load(record)["labels"]))
     }
+
+
+def iterate_records(content: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield the end and the body of each intact record. A box also reads past a damaged one."""
+    index = _TEXT_OFFSET
+    while (index := content.find(b'{"', index)) >= 0:
+        length, checksum = _RECORD_HEADER.unpack_from(content, index - _TEXT_OFFSET)
+        start = index - _TEXT_OFFSET + _RECORD_HEADER.size
+        body = content[start : start + length]
+        if 0 < length == len(body) and zlib.crc32(body) == checksum:
+            yield start + length, body
+            index += _RECORD_HEADER.size + length
+        else:
+            index += 1
 
 
 class LabelObserver:
@@ -127,15 +143,11 @@ class LabelObserver:
             return
         with path.open("rb") as file:
             file.seek(offset)
-            while len(header := file.read(_RECORD_HEADER.size)) == _RECORD_HEADER.size:
-                length, checksum = _RECORD_HEADER.unpack(header)
-                body = file.read(min(length, 1 << 26))
-                if not length or len(body) < length or zlib.crc32(body) != checksum:
-                    return
-                self._offsets[path.name] = offset = file.tell()
-                self.disk.labels += decode_labels(
-                    body, int(path.name) * _SEGMENT_BYTES_MAX + offset
-                )
+            content = file.read()
+        for end, body in iterate_records(content):
+            self._offsets[path.name] = offset + end
+            position = int(path.name) * _SEGMENT_BYTES_MAX + offset + end
+            self.disk.labels += decode_labels(body, position)
 
     def _read_log(self) -> None:
         with self._log_file.open("rb") as file:

@@ -83,7 +83,9 @@ def name_unknown_variant(history: History) -> None:
 
 
 def lower_answer_version(history: History) -> None:
-    find_answer(history, 4).version -= 1
+    """`keep_box_on_old_version` would hide this on the last box, whose answers it all lowers."""
+    answers = [item for item in history.traffic.inferences if item.status == 200][:-39]
+    next(item for item in reversed(answers) if item.box_id != model.BOX_IDS[-1]).version -= 1
 
 
 def change_manifest(history: History) -> None:
