@@ -47,3 +47,4 @@ on 40,000 frames (55.5% frozen); water droplets lost 2.6. That run also precedes
 
 An independent test (a model) then gave three real boxes with ResNet-18 four or five uneven classes of ten, and labels on 60% of their frames. From 10 to 75 s after a tilt, they gained 16 points on version 1, against 40
 with 0.5.0 (two runs each). Under sodium light they gained 11 against 26 (one run). On frames of all classes, their variants then gained 9 and 15 points, where those of 0.5.0 lost 4 and 2.
+With the same five classes on all three boxes, 33% and 42% of the answers were right 40 to 60 s after the tilt, against 83% with 0.5.0 and about 31% with version 1.
