@@ -406,6 +406,7 @@ A note says so where a part of its bug stays open.
 - [One replica with a fast clock deleted fresh manifests](bug-fast-clock-removes-manifests.md)
 - [Waiting labels were dropped from a log that was a fifth full of them](bug-few-waiting-labels-evicted.md)
 - [A failed first update lost every label at the next start](bug-first-update-loses-labels.md)
+- [A test of stale refusals depended on the machine's speed](bug-flaky-stale-backlog-test.md)
 - [Three tests of timing failed now and then on crowded cores](bug-flaky-timing-tests.md)
 - [A fork of etcd beside a lost disk could lose confirmed writes](bug-fork-beside-lost-disk.md)
 - [A box with a version floor kept expired frames](bug-frames-outlive-first-reply.md)
@@ -426,7 +427,7 @@ A note says so where a part of its bug stays open.
 - [A flipped bit in the stored update lost or repeated labels](bug-label-range-has-no-checksum.md)
 - [A Label Studio task with two annotations failed the export](bug-label-studio-second-annotation.md)
 - [Label Studio's portrait photographs were refused](bug-label-studio-turned-images.md)
-- [A stream of labels keeps the agent from its rounds](bug-label-surge-blocks-agent.md) (open)
+- [A stream of labels keeps the agent from its rounds](bug-label-surge-blocks-agent.md)
 - [Labels of mistakes alone put healthy boxes on a worse variant](bug-labels-of-mistakes-found-a-variant.md)
 - [A variant for one task answered the camera's other task](bug-labels-of-one-task-move-another.md)
 - [No number could restore a backup after `--first-version 10^12`](bug-largest-first-version.md)
@@ -441,44 +442,60 @@ A note says so where a part of its bug stays open.
 - [A new camera's first frames got the night's variant](bug-new-camera-starts-on-variant.md)
 - [The night's variant answered fog](bug-night-variant-answers-fog.md)
 - [`MirabelNoCommit` fired on a healthy fleet without labels](bug-no-commit-alert-on-idle-fleet.md)
+- [`MirabelNoCommit` was silent while no box could reach the replicas](bug-no-commit-alert-silent-in-outage.md)
 - [A gateway or replica did not start without a writable /tmp](bug-nodes-need-tmp.md)
 - [The `backup` of 0.4.0 omitted state of upgraded replicas](bug-old-backup-command-drops-state.md)
+- [One slow box of 0.4.0 held an early round for up to a period](bug-old-box-holds-early-round.md)
 - [After the replicas' upgrade, a box of 0.4.0 on a slow uplink lost every label](bug-old-box-on-slow-uplink.md)
 - [Boxes of 0.4.0 founded variants that they could not serve](bug-old-boxes-get-high-variant-numbers.md)
+- [Behind a gateway of 0.5.0, no box served a canary with a number above 4](bug-old-gateway-hides-canary.md)
 - [The holder of the old secret kept access after its rotation](bug-old-secret-outlasts-rotation.md)
 - [A restored replica's first vote erased the memory that should have exposed it](bug-old-vote-erases-memory.md)
+- [A join token of 0.5.0 still enrolled boxes after `rotate authority`](bug-older-token-outlasts-authority.md)
 - [One box's step of a task's head was public](bug-one-box-trains-a-public-head.md)
 - [Labels of one class collapsed a public variant](bug-one-class-labels.md)
 - [A stolen operator's credential blocked its own rotation](bug-operator-cancels-its-rotation.md)
+- [A task that no camera asked for blocked learning without labels](bug-other-task-blocks-alignment.md)
 - [One oversized message ended a gRPC stream](bug-oversized-message-ends-stream.md)
+- [One crash during another replica's copy stopped the rounds](bug-peer-dies-during-recovery-copy.md)
 - [A box that could not install a version kept the night's variant by day](bug-pending-version-pins-variant.md)
 - [A PNG with a damaged palette or orientation got an answer](bug-png-chunk-checksums.md)
 - [After a power cut, a repeated post counted twice](bug-power-cut-repeats-label.md)
 - [Adding `progress_dir` with the upgrade made intact disks look lost](bug-progress-dir-hides-old-log.md)
 - [The promise check excused late replies that the product could have caused](bug-promise-check-excuses-own-stalls.md)
 - [The promise check took compacted labels for lost](bug-promise-check-misses-compacted-labels.md)
+- [The promise check failed a correct run, for two reasons of its own](bug-promise-check-stops-at-damaged-label.md)
 - [The README gave the good runs without the bad ones](bug-readme-omits-bad-runs.md)
 - [A restart gave normal cameras the variant of late labels](bug-reboot-moves-cameras-to-late-variant.md)
 - [A short outage of the second record's device voided its proof](bug-record-outage-voids-the-proof.md)
 - [The relay answered pictures that lacked their reference](bug-relay-answers-without-reference.md)
 - [The relay exited at a colour matrix that FFmpeg's scaler lacks](bug-relay-colour-matrix.md)
 - [The relay answered damaged H.265 frames](bug-relay-damaged-h265.md)
+- [The relay dropped healthy frames as stale](bug-relay-drops-healthy-frames.md)
 - [The relay exited if its box did not yet have its task](bug-relay-exits-before-its-task.md)
 - [The relay exited for good when a live MP4 stream was interrupted](bug-relay-exits-on-live-mp4.md)
 - [The relay exited while its TLS box was down behind a proxy](bug-relay-exits-while-tls-box-is-down.md)
+- [An RTSP connection's first frame had a late time](bug-relay-first-rtsp-time.md)
 - [The relay ignored a grey video's range, and turned only keyframes](bug-relay-grey-range-and-orientation.md)
 - [The relay's unit did not lift the journal's rate limit](bug-relay-journal-limit.md)
 - [Live HLS lost 80% of the requested frames](bug-relay-live-hls.md)
 - [The relay played some files at under half speed](bug-relay-mistimes-files.md)
+- [A redirect from https to http got the camera's password](bug-relay-password-over-http.md)
 - [The manual's encoding changed a camera's password](bug-relay-percent-in-password.md)
+- [A redirected playlist with a Latin-1 title never played](bug-relay-playlist-encoding.md)
 - [`--source-ca-file` did not reach a playlist's segments](bug-relay-playlist-ignores-ca-file.md)
 - [A gateway logged that a body had two readers](bug-relay-reads-body-twice.md)
+- [A redirected HLS playlist never played with `--source-ca-file`](bug-relay-redirected-playlist.md)
 - [The relay repeated a file at an HTTP URL, unpaced](bug-relay-repeats-http-file.md)
 - [The relay went silent when its video moved to another PID](bug-relay-silent-after-new-pid.md)
+- [The backlog of a link that nearly stalled got the present time](bug-relay-slowed-link-false-times.md)
 - [The relay sent frames that were seconds old, under the present time](bug-relay-stale-frames.md)
 - [A camera that confirms TCP with a UDP transport never played](bug-relay-udp-only-camera.md)
 - [Frames vanished from the relay with no count](bug-relay-uncounted-frames.md)
 - [A camera's password and frames passed through `http_proxy`](bug-relay-uses-http-proxy.md)
+- [A gateway with an id of the operator's choice could sign models](bug-renamed-gateway-signs-models.md)
+- [A repeated `restore` locked out the boxes of a token that was revoked before it](bug-repeated-restore-locks-out-joined-box.md)
+- [A token's revocation after a restore readmitted a box, if it had been tried before](bug-repeated-revocation-readmits-box.md)
 - [A machine that was replaced while it had no network forked the fleet](bug-replaced-machine-forks-the-fleet.md)
 - [A replaced operator's credential still committed a model](bug-replaced-operator-commits.md)
 - [A run's report gave a maximum latency under the deadline beside late replies](bug-report-latency-omits-refusals.md)
@@ -491,11 +508,13 @@ A note says so where a part of its bug stays open.
 - [A restore gave a later box a model from before a small step](bug-restore-shows-small-step.md)
 - [A restore and `up` undid `small-steps off`](bug-restore-turns-small-steps-on.md)
 - [A resumed upload got 202 although one replica alone held it](bug-resumed-upload-has-one-copy.md)
+- [A box that got its canary back did not serve it](bug-returning-canary-is-held.md)
 - [A rotation issued a revoked gateway a new key](bug-revoked-gateway-gets-new-key.md)
 - [A rollback brought back a canary that had been withdrawn](bug-rollback-revives-canary.md)
 - [`rollout advance` gave every box a model that `promote` had refused](bug-rollout-completes-without-check.md)
 - [A rollout completed although its new task was wrong on every label](bug-rollout-ignores-new-task.md)
 - [The runbook's rotation locked out every box at `retire`](bug-rotation-issues-old-key-credentials.md)
+- [A second restore, from a copy of the directory, readmitted a box of a revoked token](bug-second-restore-readmits-revoked-tokens-box.md)
 - [With one cut link, two replicas preempted each other's seeds](bug-seeds-preempt-each-other.md)
 - [One slow clock deleted frames that were seconds old](bug-slow-clock-deletes-frames.md)
 - [A box with a floor exited in a loop on a version that was too slow](bug-slow-floor-version-exits.md)
