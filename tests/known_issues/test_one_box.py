@@ -14,7 +14,6 @@ import pytest
 from tritonclient.grpc import service_pb2
 
 from mirabel.box.encoded_images import EncodedImages
-from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.grpc.translation import parse_message, translate_request
 from mirabel.box.serving.http import HttpError, encode_reply
 from mirabel.common.errors import InputError
@@ -22,7 +21,6 @@ from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
 from tests.box.serving.test_connection_isolation import REQUEST, LocalPool
-from tests.box.serving.test_input_backlog import ManualClock
 from tests.scheduling.test_workers import ROW_S, create_core
 from tests.support.known_issues import mark_known_issue
 from tests.support.scheduling import DEADLINE_S, draw_arrivals, list_requests, simulate_box
@@ -162,24 +160,6 @@ def test_refusal_after_a_short_timeout_counts_as_late(tmp_path):
             client.socket.sendall(request)
         require(client.read_reply().status == 503, "the request was not refused")
         assert server.shared_state.late_count[0] == 1
-
-
-@mark_known_issue("a poll that has events is not repeated after a pause")
-def test_input_of_a_pause_that_follows_a_poll_is_dated_from_before_the_pause(monkeypatch):
-    monkeypatch.setattr("mirabel.box.serving.event_loop.time", clock := ManualClock())
-    durations_s, ready, dates_s = [0.6], [[(1, select.EPOLLIN)], [(2, select.EPOLLIN)]], {}
-
-    def poll(timeout_s, count_max):
-        clock.advance_time(durations_s.pop() if durations_s else 0.0)
-        return ready.pop(0) if ready else []
-
-    monkeypatch.setattr(select, "epoll", lambda: Mock(poll=poll))
-    loop = EventLoop(lambda: None)
-    loop.register(2, lambda mask: dates_s.setdefault(2, loop.unread_since_s))
-    for _ in range(2):
-        loop.wait(clock.now_s, False)
-        loop.handle_events()
-    assert dates_s[2] == 0.0
 
 
 @mark_known_issue("a connection gets one read for each poll, however many requests it holds")

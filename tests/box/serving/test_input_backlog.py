@@ -259,3 +259,20 @@ def test_request_whose_outputs_cannot_fit_is_refused(
             create_images(256), f"/v2/models/{name}/infer", parameters=parameters
         )
         assert server.send_request(request).status == status
+
+
+def test_input_of_a_pause_that_follows_a_poll_is_dated_from_before_the_pause(monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.event_loop.time", clock := ManualClock())
+    durations_s, ready, dates_s = [0.6], [[(1, select.EPOLLIN)], [(2, select.EPOLLIN)]], {}
+
+    def poll(timeout_s, count_max):
+        clock.advance_time(durations_s.pop() if durations_s else 0.0)
+        return ready.pop(0) if ready else []
+
+    monkeypatch.setattr(select, "epoll", lambda: Mock(poll=poll))
+    loop = EventLoop(lambda: None)
+    loop.register(2, lambda mask: dates_s.setdefault(2, loop.unread_since_s))
+    for _ in range(2):
+        loop.wait(clock.now_s, False)
+        loop.handle_events()
+    assert dates_s[2] == 0.0

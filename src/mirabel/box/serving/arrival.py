@@ -1,9 +1,12 @@
 """Convert the kernel's receive timestamps, which are wall-clock times, to monotonic time."""
 
+import fcntl
 import math
 import socket
 import struct
+import termios
 import time
+from collections import deque
 from collections.abc import Callable
 
 SO_TIMESTAMPNS = 35  # from <asm-generic/socket.h>; the socket module does not export it
@@ -66,6 +69,29 @@ class ArrivalClock:
     def _measure_offset(self) -> float:
         monotonic_s = self._read_monotonic_clock()
         return self._read_wall_clock() + self._skew_s - monotonic_s
+
+
+class UnreadInput:
+    """Dates a backlog that takes several reads.
+
+    The kernel merges waiting segments, and keeps only the newest timestamp. But the size of the
+    backlog at one time shows which bytes arrived after that time.
+    """
+
+    def __init__(self, since_s: float) -> None:
+        self.byte_count = 0  # unread, after the last read
+        self._read_bytes = 0
+        self._marks = deque([(0, since_s)])  # the bytes from this offset arrived after this time
+
+    def record_read(self, client: socket.socket, byte_count: int, now_s: float) -> float:
+        """Return the earliest time at which the next unread byte can have arrived."""
+        marks = self._marks
+        self._read_bytes += byte_count
+        (self.byte_count,) = struct.unpack("i", fcntl.ioctl(client, termios.FIONREAD, bytes(4)))
+        marks.append((self._read_bytes + self.byte_count, now_s))
+        while len(marks) > 1 and marks[1][0] <= self._read_bytes:
+            marks.popleft()
+        return marks[0][1]
 
 
 def measure_ages(client: socket.socket) -> tuple[float, float]:

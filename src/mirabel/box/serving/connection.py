@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Concatenate, ParamSpec
 
-from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock, exclude_fin
+from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock, UnreadInput, exclude_fin
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.handshakes import HandshakeQueue
 from mirabel.box.serving.http import (
@@ -97,6 +97,7 @@ class Connection:
         self.read_at_s = -math.inf
         self._transfer_started_at_s = math.inf  # of the incomplete request, or of the shutdown
         self._unread_since_s: float | None = None  # set if the last read left data behind
+        self._unread_input: UnreadInput | None = None  # of the reads since the socket was drained
         self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
 
     def read_first_input(self, connected_at_s: float) -> None:
@@ -125,18 +126,21 @@ class Connection:
                     since_s = self._unread_since_s or self._pool.loop.unread_since_s
                     self._pool.handshakes.add_connection(self, since_s)
                 return
+        read_at_s = time.monotonic()
         try:
             data, ancillary, _, _ = self.socket.recvmsg(READ_BYTES, ANCILLARY_BYTES)
         except BlockingIOError:
-            self._unread_since_s = None
+            self._unread_since_s = self._unread_input = None
         except OSError:
             self.close()
         else:
-            self.handle_input(data, ancillary, mask)
+            self.handle_input(data, ancillary, mask, read_at_s)
 
     @_close_on_exception
-    def handle_input(self, data: bytes, ancillary: list[tuple[int, int, bytes]], mask: int) -> None:
-        """Handle the result of one `recvmsg` of up to `READ_BYTES`."""
+    def handle_input(
+        self, data: bytes, ancillary: list[tuple[int, int, bytes]], mask: int, read_at_s: float
+    ) -> None:
+        """Handle the result of one `recvmsg` of up to `READ_BYTES`, begun after `read_at_s`."""
         pool, previous_read_s, self.is_plain = self._pool, self.read_at_s, False
         loop, is_drained = pool.loop, len(data) < READ_BYTES
         if not data:
@@ -146,7 +150,7 @@ class Connection:
             loop.rearm(self.socket.fileno())
         if self._is_closing:
             return
-        now_s = self.read_at_s = time.monotonic()
+        now_s, self.read_at_s, byte_count = time.monotonic(), read_at_s, len(data)
         arrival_s = loop.unread_since_s
         if ancillary:
             arrival_s = pool.clock.convert_timestamp(ancillary[0][2], arrival_s, now_s)
@@ -163,8 +167,14 @@ class Connection:
         # The kernel stamps only the newest bytes of a read. Pipelined requests before them get
         # the earliest time at which they can have arrived.
         oldest_arrival_s = self._get_oldest_arrival(previous_read_s)
-        self._unread_since_s = None if is_drained else arrival_s
-        self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
+        oldest_arrival_s = min(oldest_arrival_s, arrival_s)
+        if is_drained:
+            self._unread_since_s = self._unread_input = None
+        else:  # the timestamp may be that of bytes which are still unread
+            unread = self._unread_input = self._unread_input or UnreadInput(oldest_arrival_s)
+            self._unread_since_s = unread.record_read(self.socket, byte_count, now_s)
+            arrival_s = min(arrival_s, self._unread_since_s)
+        self._arrivals_s = (oldest_arrival_s, arrival_s)
         self._reader.buffer += data
         self._handle_requests(now_s)
         is_busy = self._output or self._is_paused or self._is_closing or self._reader.is_incomplete

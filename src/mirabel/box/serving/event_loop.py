@@ -75,6 +75,7 @@ class EventLoop:
         """Call this on SIGCONT. A poll during which the process was stopped only seems to block."""
         self._was_stopped = True
         self.unread_since_s = self._previously_emptied_at_s
+        self._emptied_at_s = min(self._emptied_at_s, self.polled_at_s)
 
     def wait(self, wake_at_s: float, defers_input: bool, read_delay_s: float = 0.0) -> None:
         """Wait for `wake_at_s`, or for input unless `defers_input`.
@@ -126,16 +127,18 @@ class EventLoop:
         has_blocked = has_waited and timeout_s and not was_stalled
         self._previously_emptied_at_s = self._emptied_at_s
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
+        # The process may be paused between the poll's return and `now_s`.
+        emptied_at_s = now_s if has_blocked else self.polled_at_s
         if read_delay_s and has_blocked and 0 < len(events) < _BACKLOG_EVENT_COUNT:
             self.delayed_until_s = now_s + read_delay_s
             time.sleep(read_delay_s)
             self.polled_at_s, masks = time.monotonic(), dict(events)
             masks.update(self._epoll.poll(0.0, _EVENT_COUNT_MAX))  # a new mask may have a hang-up
-            events, now_s = [*masks.items()], time.monotonic()
+            events, emptied_at_s, now_s = [*masks.items()], self.polled_at_s, time.monotonic()
         if has_waited:
             self._running_since_s = now_s
         if len(events) < _EVENT_COUNT_MAX:
-            self._emptied_at_s = now_s
+            self._emptied_at_s = emptied_at_s
             if has_waited:
                 self.busy_since_s = now_s
         self._events.extend(events)

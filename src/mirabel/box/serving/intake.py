@@ -79,7 +79,7 @@ class Intake:
                     exchanges.append(exchange)
                     continue
             self._admit_requests(exchanges)
-            connection.handle_input(data, ancillary, mask)
+            connection.handle_input(data, ancillary, mask, now_s)
             return True
         return self._admit_requests(exchanges)
 
@@ -111,7 +111,7 @@ class Intake:
             else:
                 kind = None
             if kind is None or kind.route is None or not ancillary:
-                connection.handle_input(data, ancillary, mask)
+                connection.handle_input(data, ancillary, mask, now_s)
                 break
             connection.read_at_s = now_s
             connection.send_complete_reply(reply)

@@ -1,0 +1,14 @@
+# After a pause, old gRPC and pipelined frames got 200
+
+**Found by** the independent check of a box's request history (a model).
+
+**Symptom.** After a SIGSTOP of 0.6 s, a box answered frames that were 611 ms old, and did not count them as late: 8 of 60 pauses at random times.
+
+**Cause.** The kernel stamps only the newest bytes of a read. Earlier requests are dated by the last time at which the socket was known to be empty, and that time was taken too late in three places:
+- The clock was read after the poll, so a pause between the two moved it past the pause.
+- The same held for the time of a connection's last read.
+- A backlog of several reads took the timestamp of the previous read. The kernel merges waiting segments and keeps the newest timestamp, so that can be later than the arrival of bytes that are still unread.
+
+**Fix.** Both times are taken before the system call. A backlog of several reads is dated by its size at earlier reads (`UnreadInput`).
+
+**Tests.** `tests/box/serving/test_pauses.py` pauses before every line of a loop iteration.

@@ -1,0 +1,100 @@
+"""A pause at any point of the event loop must not make old input look new."""
+
+import contextlib
+import socket
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from mirabel.box.serving.arrival import SO_TIMESTAMPNS
+from mirabel.box.serving.http import HeadCache, encode_reply
+from tests.box.serving.test_connection_isolation import LocalPool
+from tests.support.serving import encode_request
+
+PAUSE_S = 0.02
+TOLERANCE_S = PAUSE_S / 4
+
+
+class DatedPool(LocalPool):
+    """Each body is its request's index. `errors_s` is how much too late each was dated."""
+
+    def __init__(self):
+        super().__init__(None)
+        self.sent_at_s, self.errors_s = [], []
+        self.pool.heads = HeadCache(self.route_request, 1 << 14)
+
+    def route_request(self, head):
+        head.body_bytes_max = 1000
+        return self.handle_request
+
+    def handle_request(self, connection, body, arrival_s, now_s):
+        self.errors_s.append(arrival_s - self.sent_at_s[int(bytes(body))])
+        return encode_reply("done")
+
+    def connect_tcp(self):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+            self.clients.append(client := socket.create_connection(listener.getsockname()))
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.pool.add_connection(listener.accept()[0])
+        return client
+
+    def send_request(self, client, body_bytes=8):
+        client.sendall(encode_request("/", str(len(self.sent_at_s)).encode().ljust(body_bytes)))
+        self.sent_at_s.append(time.monotonic())
+
+
+def run_with_pause(local, line_index, pause):
+    """Call `pause` before one line of a loop iteration. Return whether that line was reached."""
+    lines = []
+
+    def trace_line(frame, event, argument):
+        if not frame.f_code.co_filename.endswith(("/event_loop.py", "/connection.py")):
+            return None
+        if event == "line":
+            lines.append(frame.f_lineno)
+            if len(lines) == line_index + 1:
+                pause()
+        return trace_line
+
+    previous_trace = sys.gettrace()
+    sys.settrace(trace_line)
+    try:
+        local.run_loop(1)
+    finally:
+        sys.settrace(previous_trace)
+    return len(lines) > line_index
+
+
+def test_pause_before_any_line_of_the_loop_dates_no_request_too_late():
+    def pause():
+        for _ in range(2):
+            for client in clients:
+                local.send_request(client)
+            time.sleep(PAUSE_S / 2)
+
+    with contextlib.closing(DatedPool()) as local:
+        clients, line_index, has_paused = [local.connect_tcp() for _ in range(2)], 0, True
+        while has_paused:
+            local.run_loop(3)
+            local.send_request(clients[0])
+            has_paused, line_index = run_with_pause(local, line_index, pause), line_index + 1
+        assert len(local.errors_s) == len(local.sent_at_s) > 100
+        assert max(local.errors_s) < TOLERANCE_S
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_backlog_of_several_reads_dates_no_request_too_late(monkeypatch, seed):
+    monkeypatch.setattr("mirabel.box.serving.connection.READ_BYTES", 1000)
+    generator = np.random.default_rng(seed)
+    with contextlib.closing(DatedPool()) as local:
+        client = local.connect_tcp()
+        for _ in range(30):
+            local.send_request(client, generator.integers(8, 900))
+            time.sleep(PAUSE_S / 2)
+            local.run_loop(int(generator.random() < 0.2))
+        local.run_loop()
+        assert len(local.errors_s) == 30
+        assert max(local.errors_s) < TOLERANCE_S
