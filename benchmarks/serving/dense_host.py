@@ -37,6 +37,7 @@ from mirabel.harness.history.requests import Outcome, classify_outcomes, list_re
 HOG_PRIORITY, SAMPLER_PRIORITY = 40, 2
 HOG_DURATION_S = 2
 STEAL_PERIOD_S = 0.02
+STALL_DURATIONS_S = (0.008, 0.016)
 BOX_ROLES = ("server", "agent", "trainer")
 ROLES = (*BOX_ROLES, "supervisor", "generator", "coordinator", "runner")
 SURGE_RATE_FRACTION = 0.9
@@ -77,6 +78,30 @@ def steal_time(core, fraction, clock):
         end_s = clock.get_time_s() + fraction * period_s
         while clock.get_time_s() < end_s:
             pass
+
+
+def stall_core(core, fraction, clock):
+    """Take `fraction` of the core in long slices. Every core has the same, so no thread escapes."""
+    os.sched_setaffinity(0, {core})
+    raise_priority(0, HOG_PRIORITY)
+    generator, end_s = np.random.default_rng(0), 0.0
+    while True:
+        duration_s = generator.uniform(*STALL_DURATIONS_S)
+        start_s = end_s + generator.exponential(duration_s * (1 - fraction) / fraction)
+        end_s = start_s + duration_s
+        sleep_until(clock, start_s)
+        while clock.get_time_s() < end_s:
+            pass
+
+
+def separate_generator(directory, core_count, _clock):
+    """Move the generator to the last `core_count` cores, and the fleet to the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    for pid, role in (find_harness_roles() | find_node_roles(directory)).items():
+        role_cores = cores[-core_count:] if role == "generator" else cores[:-core_count]
+        for path in Path(f"/proc/{pid}/task").glob("*"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(path.name), role_cores)
 
 
 def list_descendants(pid):
@@ -215,7 +240,8 @@ def print_seconds(counts, start_s, event):
     print(f"on time by second from {event}, %:", *percentages.round(1))
 
 
-def print_rounds(events):
+def print_rounds(events, summary):
+    results = {item["round"]: item for item in summary["rounds"]}
     manifests = {
         item.manifest.round: item.manifest for item in events.get_events(ManifestObservation)
     }
@@ -226,9 +252,13 @@ def print_rounds(events):
             reasons |= {box: reason for reason, boxes in items for box in boxes}
         reasons |= {item.box_id: f"rejected: {item.reason}" for item in manifest.rejected}
         if manifest.updates or reasons:
+            counts = dict(sorted(Counter(item.variant for item in manifest.updates).items()))
+            shares = [results[number][f"surging_{name}_share"] for name in ("weight", "request")]
             print(
-                f"round {number}: {manifest.status} after {manifest.commit_delay_s:.1f} s, "
-                f"{len(manifest.updates)} updates counted; {dict(Counter(reasons.values()))}"
+                f"round {number} at {results[number]['time_s']:.0f} s: {manifest.status} after "
+                f"{manifest.commit_delay_s:.1f} s; by variant {counts}; "
+                f"{dict(Counter(reasons.values()))}",
+                "" if None in shares else f"surge: weight {shares[0]:.0%}, load {shares[1]:.0%}",
             )
 
 
@@ -256,6 +286,8 @@ def main():
     parser.add_argument("--interval-s", type=int, default=10)
     parser.add_argument("--hog-at-s", type=int, help="take half of the cores for 2 s at this time")
     parser.add_argument("--steal", type=float, help="take this fraction of every core throughout")
+    parser.add_argument("--stall", type=float, help="the same, on all cores at once for 8-16 ms")
+    parser.add_argument("--generator-cores", type=int, help="reserve this many for the generator")
     parser.add_argument("--python", default=sys.executable, help="runs another release")
     parser.add_argument("--output-dir", type=Path, help="a new directory that keeps the results")
     arguments, run_options = parser.parse_known_args()
@@ -270,6 +302,10 @@ def main():
             tasks.append(functools.partial(occupy_core, core, arguments.hog_at_s))
         for core in os.sched_getaffinity(0) if arguments.steal else ():
             tasks.append(functools.partial(steal_time, core, arguments.steal))
+        for core in os.sched_getaffinity(0) if arguments.stall else ():
+            tasks.append(functools.partial(stall_core, core, arguments.stall))
+        if core_count := arguments.generator_cores:
+            tasks.append(functools.partial(separate_generator, directory, core_count))
         play_run([*command, "--output-dir", directory, *run_options], directory, tasks)
         output = (directory / "output.log").read_text()
         if not (directory / "summary.json").exists():
@@ -278,10 +314,12 @@ def main():
         intervals = (*read_intervals(directory, counts, arguments.interval_s), arguments.interval_s)
         print_intervals(*intervals)
         for line, details in itertools.pairwise(output.splitlines()):
-            if line.startswith(("P2  ", "P3  ", "P4  ", "P5  ", "load  ")):
+            if line.startswith(("P1  ", "P2  ", "P3  ", "P4  ", "P5  ", "load  ")):
                 print(*line.split()[:2], details.strip())
         print_acceptances(events := read_events(directory))
-        print_rounds(events)
+        summary = json.loads((directory / "summary.json").read_text())
+        print_rounds(events, summary)
+        print(f"bad answers: {summary['bad_answer_rate']:.2%}")
         print_totals(*intervals)
         print_late_requests(directory, late, counts)
         print_recovery(counts)
