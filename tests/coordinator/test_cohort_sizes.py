@@ -2,9 +2,9 @@
 
 import itertools
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from mirabel.box.agent.model_planner import ModelPlanner
@@ -15,31 +15,34 @@ from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import VariantSelector
+from mirabel.scheduling.cohorts import Announcement, ThresholdTracker
 from mirabel.wire.boxes import UploadStatus
 from mirabel.wire.client import Upload
 from tests.box.agent.test_round_machine import BASE, create_directive
 from tests.coordinator.monitoring.conftest import MonitoredFleet
-from tests.support.known_issues import mark_known_issue
-from tests.support.selection import FOG, NIGHT, create_signature
 
-PERIOD_S, REPORT_INTERVAL_S, UPLOAD_LEAD_S = 120, 10, 3
+PERIOD_S, REPORT_INTERVAL_S, TICK_S, UPLOAD_LEAD_S = 120, 10, 3, 3
 PAYLOAD = encode_update(None, TrainingRecord((1, 0), (0, 0), (0.5, 0.5), 1), np.zeros(1))
 
 
 class LabelledBox:
-    """It gets one label a second, and its trainer always has an update."""
+    """Its trainer always has an update."""
 
     def __init__(self, index, generator):
         self.index, self.selector, self.has_budget = index, VariantSelector(2), True
         models = ModelPlanner([BASE], BASE, self.selector)
         self.machine = RoundMachine(PERIOD_S, models, None, draw_fraction=generator.random)
-        self.announced_round, self.upload = 0, None
+        self.reported, self.upload, self.labels_per_s = Announcement(), None, 1
+
+    def create_announcement(self, now_s):
+        machine = self.machine
+        return Announcement(machine.get_announced_round(now_s), machine.invitation.candidacy)
 
     def is_report_due(self, now_s):
         """As in `Reporter.sample_demand`."""
-        has_changed = self.machine.get_announced_round(now_s) != self.announced_round
+        is_tick = (now_s + self.index) % TICK_S == 0
         is_periodic = (now_s + self.index) % REPORT_INTERVAL_S == 0
-        return is_periodic or (has_changed and self.machine.invitation.is_sampled)
+        return is_periodic or (is_tick and self.create_announcement(now_s).is_urgent(self.reported))
 
     def send_update(self, now_s):
         machine, self.upload = self.machine, None
@@ -62,7 +65,7 @@ class SampledFleet(MonitoredFleet):
         self.observe_batch = self._leader.observe_batch
         self.boxes = [LabelledBox(key, np.random.default_rng(key)) for key in range(box_count)]
         self.now_s = self._end_s = 0
-        self._rounds = itertools.count(1)
+        self._rounds, self._thresholds = itertools.count(1), ThresholdTracker()
         self.move_boxes(variant)
 
     def move_boxes(self, variant):
@@ -81,12 +84,14 @@ class SampledFleet(MonitoredFleet):
             if elapsed_s == shortened_s:
                 self._push_end(start_s + duration_s)
             for box in self.boxes:
-                box.machine.observe_labels((self.now_s, 0), self.now_s, self.now_s)
+                counts = (int(box.labels_per_s * self.now_s), 0)
+                box.machine.observe_labels(counts, self.now_s, self.now_s)
                 if box.is_report_due(self.now_s):
                     self._exchange_report(box)
                 if elapsed_s == duration_s - UPLOAD_LEAD_S:
                     box.send_update(self.now_s)
             self._leader.advance_controller(is_leader=True)
+            self._push_thresholds()
         return sum(box.upload is not None for box in self.boxes)
 
     def _push_end(self, end_s):
@@ -94,11 +99,18 @@ class SampledFleet(MonitoredFleet):
         for box in self.boxes:
             self._send_directive(box)
 
+    def _push_thresholds(self):
+        """As in `StreamService.push_directives`."""
+        self._thresholds.observe_thresholds(self._leader.guidance.cohort_thresholds)
+        for box in self.boxes:
+            if self._thresholds.is_affected(box.reported):
+                self._send_directive(box)
+
     def _exchange_report(self, box):
-        box.announced_round = box.machine.get_announced_round(self.now_s)
+        box.reported = box.create_announcement(self.now_s)
         fields = {
-            "candidacy": box.machine.invitation.candidacy,
-            "announced_round": box.announced_round,
+            "candidacy": box.reported.candidacy,
+            "announced_round": box.reported.round,
             "serving_variant": box.selector.variant,
         }
         self.send_report(f"box-{box.index}", self.now_s, fields=fields)
@@ -109,7 +121,6 @@ class SampledFleet(MonitoredFleet):
         box.machine.accept_directive(replace(directive, guidance=self._leader.guidance), self.now_s)
 
 
-@mark_known_issue("a new variant's group has no threshold until its boxes have reported twice")
 async def test_round_after_a_variants_founding_keeps_the_cohorts_size():
     fleet = SampledFleet(box_count=60, cohort_size=10)
     fleet.run_round()
@@ -117,28 +128,37 @@ async def test_round_after_a_variants_founding_keeps_the_cohorts_size():
     assert fleet.run_round(duration_s=13) <= 20
 
 
-@mark_known_issue("an earlier end lowers every weight at once, and the thresholds follow later")
 async def test_shortened_round_keeps_the_cohort_of_an_existing_variant():
     fleet = SampledFleet(box_count=42, cohort_size=24, variant=1)
     fleet.run_round()
     assert fleet.run_round(duration_s=12, shortened_s=4) >= 18
 
 
-@mark_known_issue("a box that is drawn and cannot upload keeps its weight, and adds more")
 async def test_boxes_that_cannot_upload_take_only_their_share_of_the_cohort():
     fleet = SampledFleet(box_count=24, cohort_size=8)
     for box in fleet.boxes[:8]:
         box.has_budget = False
     counts = [fleet.run_round() for _ in range(10)]
-    assert np.mean(counts[4:]) >= 4  # the other 16 boxes' share is 5.3
+    assert np.mean(counts[4:]) >= 5.3  # the other 16 boxes' share
 
 
-@mark_known_issue("all alarmed boxes of the stable model are one group, whatever their signatures")
-async def test_three_boxes_of_a_small_drift_are_invited_beside_a_large_one():
-    fleet = SampledFleet(box_count=60, cohort_size=10)
+@pytest.mark.parametrize("seed", range(3))
+async def test_cohort_keeps_its_size_through_rounds_of_any_length_with_new_variants(seed):
+    generator, fleet = np.random.default_rng(seed), SampledFleet(box_count=80, cohort_size=20)
     for box in fleet.boxes:
-        signature = create_signature(FOG if box.index < 3 else NIGHT, box.index)
-        focus = box.selector.get_focus()._replace(drift_scores=(20, 0), signature=signature)
-        box.selector.get_focus = Mock(return_value=focus)
+        box.labels_per_s = generator.lognormal()
+    fleet.run_round(duration_s=40)
+    for variant in generator.integers(1, 4, 5).tolist():
+        fleet.move_boxes(variant)
+        fleet.run_round(int(generator.integers(10, 40)), generator.choice([None, 2]))
+        expected_count = sum(box.machine.invitation.candidacy.probability for box in fleet.boxes)
+        assert 20 / 1.3 <= expected_count <= 20 * 1.3
+
+
+async def test_early_round_that_the_whole_group_skips_reduces_no_weight():
+    fleet = SampledFleet(box_count=30, cohort_size=10)
     fleet.run_round()
-    assert [box.machine.invitation.is_invited for box in fleet.boxes[:3]] == [True] * 3
+    assert fleet.run_round(duration_s=20) == 0
+    fleet.run_round()
+    weights = [box.machine.invitation.candidacy.weight for box in fleet.boxes]
+    assert min(weights) > PERIOD_S + 15

@@ -5,9 +5,11 @@ import contextlib
 
 import pytest
 
+from mirabel.coordinator.fleet import guidance
 from mirabel.gateway import streams
 from mirabel.gateway.reports import ReportService
 from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.scheduling.cohorts import Candidacy
 from mirabel.wire.client import CoordinatorClient, RefusedError, UnavailableError
 from mirabel.wire.stream import Frame
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
@@ -59,6 +61,28 @@ async def test_boxes_with_a_drift_are_told_first(tmp_path, monkeypatch):
         await asyncio.to_thread(replica.operator.roll_back, 1)
         await wait_until_async(lambda: len(box_ids) >= 3)
     assert box_ids[:3] == ["drifted", "a", "b"]
+
+
+async def test_new_threshold_is_pushed_only_to_the_boxes_that_it_affects(tmp_path, monkeypatch):
+    thresholds = {}
+    monkeypatch.setattr(guidance, "compute_thresholds", lambda *_: dict(thresholds))
+    candidacies = {
+        "other-group": Candidacy(0, 1.0),
+        "certain": Candidacy(4, 20.0),
+        "sampled": Candidacy(4, 1.0),
+    }
+    async with run_embedded_replica(tmp_path) as replica, contextlib.AsyncExitStack() as stack:
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        events = []
+        for box_id, candidacy in candidacies.items():
+            box = await stack.enter_async_context(run_streaming_box(replica, box_id, events=events))
+            await box.send_report(candidacy=candidacy, announced_round=1)
+        events.clear()
+        thresholds[4] = 10.0
+        await wait_until_async(lambda: box.list_events("push"))
+        assert [(box_id, item.guidance.cohort_thresholds) for box_id, _, item in events] == [
+            ("sampled", {4: 10.0})
+        ]
 
 
 @pytest.mark.parametrize("worker_count", [0, 1])

@@ -30,11 +30,12 @@ class StreamingBox:
     def list_events(self, kind):
         return [item for box_id, name, item in self.events if (box_id, name) == (self.id, kind)]
 
-    async def send_report(self):
+    async def send_report(self, **fields):
         """Each has 10 more requests of the first task."""
         step = self._demand.sequence + 1
         self._demand = replace(self._demand, sequence=step, uptime_s=step, offered=(10 * step, 0))
-        directive = await self.client.send_report(Report(self.id, self._demand, 1, 0.0, 0.0))
+        report = Report(self.id, self._demand, 1, 0.0, 0.0, **fields)
+        directive = await self.client.send_report(report)
         self.keeper.record_reply(directive)
         return directive
 

@@ -18,6 +18,7 @@ from mirabel.gateway.files import FileCache
 from mirabel.gateway.follower import FleetFollower
 from mirabel.gateway.reports import REPORT_BYTES_MAX, ReportService
 from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
+from mirabel.scheduling.cohorts import ThresholdTracker
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.security.credentials import Identity
 from mirabel.wire.boxes import ErrorReply, Report
@@ -104,7 +105,11 @@ class StreamService:
         return socket
 
     async def push_directives(self) -> None:
-        """Tell every box when a round begins, is frozen or resumed, or is shortened, forever."""
+        """Tell every box when a round begins, is frozen or resumed, or is shortened, forever.
+
+        A new threshold of a cohort goes only to the boxes that it affects.
+        """
+        thresholds = ThresholdTracker()
         follower, pushed_key, pushed_end_s = self._follower, None, math.inf
         while True:
             await follower.has_new_view.wait()
@@ -115,9 +120,18 @@ class StreamService:
                 key = (state.number, offer.version.version, state.is_frozen, state.is_early)
                 end_s = time.monotonic() + follower.get_remaining_s()
                 margin_s = max(SHORTENING_FRACTION_MIN * interval_s, SHORTENING_MIN_S)
+                standby_s = time.monotonic() - STANDBY_INTERVAL_COUNT * interval_s
+                has_changes = thresholds.observe_thresholds(state.guidance.cohort_thresholds)
                 if key != pushed_key or (end_s < pushed_end_s - margin_s and not state.is_frozen):
-                    await self._push_to_all(time.monotonic() - STANDBY_INTERVAL_COUNT * interval_s)
+                    await self._push_to_streams(self._list_streams(), standby_s)
                     pushed_key, pushed_end_s = key, end_s
+                elif has_changes and not state.is_frozen:
+                    streams = [
+                        stream
+                        for stream in self._list_streams()
+                        if stream.report and thresholds.is_affected(stream.report.announcement)
+                    ]
+                    await self._push_to_streams(streams, standby_s)
 
     def count_boxes(self) -> int:
         return len(self._streams)
@@ -129,8 +143,7 @@ class StreamService:
     def _list_streams(self) -> list[_Stream]:
         return [stream for streams in self._streams.values() for stream in streams]
 
-    async def _push_to_all(self, standby_s: float) -> None:
-        streams = self._list_streams()
+    async def _push_to_streams(self, streams: list[_Stream], standby_s: float) -> None:
         streams.sort(key=lambda item: (item.reported_s < standby_s, not item.has_drift))
         for start in range(0, len(streams), PUSHES_PER_TURN):
             await self._turns.wait_for_turn(_PUSH_RANK)

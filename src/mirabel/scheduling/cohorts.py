@@ -1,9 +1,10 @@
 """Which boxes train in a round. See journal/cohorts.md.
 
 Boxes that would train the same model form a group. Each reports the weight that it expects its
-update to have. The leader publishes a threshold for each group that exceeds the cohort's size, and
-a box is invited with probability `min(1, weight / threshold)`. Its update's weight is divided by
-that probability, so every box's expected share of the average is unchanged.
+update to have in a round of the whole period, so that an earlier end changes no probability. The
+leader publishes a threshold for each group that exceeds the cohort's size, and a box is invited
+with probability `min(1, weight / threshold)`. Its update's weight is divided by that probability,
+so every box's expected share of the average is unchanged.
 """
 
 import math
@@ -19,6 +20,8 @@ WEIGHT_MAX = 2.0**60
 PROBABILITY_MIN = 1e-6
 _GROUP_MAX = 63
 _BUCKETS_PER_OCTAVE = 4
+# Boxes follow a threshold only by more than this factor, so that little training is abandoned.
+_CHANGE_FACTOR_MIN = 1.25
 
 Probability = Annotated[float, msgspec.Meta(ge=PROBABILITY_MIN, le=1)]
 Thresholds = Mapping[int, float]  # by group; a group with none is invited whole
@@ -54,6 +57,55 @@ BUCKET_MAX = get_bucket(Candidacy(_GROUP_MAX, WEIGHT_MAX))
 def compute_probability(thresholds: Thresholds, group: int, weight: float) -> float:
     threshold = thresholds.get(group, 0.0)
     return max(weight / threshold, PROBABILITY_MIN) if weight < threshold else 1.0
+
+
+def is_significant_change(previous: float, value: float) -> bool:
+    return max(previous, value) > _CHANGE_FACTOR_MIN * min(previous, value)
+
+
+class Announcement(NamedTuple):
+    """What a report says about the box's part in a round."""
+
+    round: int | None = 0  # for which it will send an update, or 0
+    candidacy: Candidacy | None = None
+
+    def is_urgent(self, reported: "Announcement") -> bool:
+        """Return whether the difference from `reported` must not wait for a periodic report."""
+        if self.candidacy is None:
+            return False
+        # A new group has no threshold until the leader has counted it. Labels come and go in every
+        # round, so the lowest bit is ignored.
+        reported_group = reported.candidacy.group if reported.candidacy else 0
+        has_moved = self.candidacy.group >> 1 != reported_group >> 1
+        # Each round has another cohort, whose members the closer must know.
+        return has_moved or (self.candidacy.probability < 1 and self.round != reported.round)
+
+
+class ThresholdTracker:
+    """Selects the boxes that must hear of new thresholds before their next report."""
+
+    def __init__(self) -> None:
+        self._pushed: dict[int, float] = {}
+        self._changes: dict[int, tuple[float, float]] = {}  # by group: the previous and the new one
+
+    def observe_thresholds(self, thresholds: Thresholds) -> bool:
+        """Return whether `is_affected` is true of any box, until the next call."""
+        pairs = {
+            group: (self._pushed.get(group, 0.0), thresholds.get(group, 0.0))
+            for group in self._pushed.keys() | thresholds.keys()
+        }
+        self._changes = {key: pair for key, pair in pairs.items() if is_significant_change(*pair)}
+        self._pushed |= {group: threshold for group, (_, threshold) in self._changes.items()}
+        return bool(self._changes)
+
+    def is_affected(self, reported: Announcement) -> bool:
+        candidacy = reported.candidacy
+        if candidacy is None or candidacy.group not in self._changes:
+            return False
+        previous, threshold = self._changes[candidacy.group]
+        is_uninvited = candidacy.probability < 1 and not reported.round
+        stays_uninvited = is_uninvited and threshold > previous
+        return candidacy.weight < max(previous, threshold) and not stays_uninvited
 
 
 def compute_thresholds(counts: Mapping[Bucket, int], cohort_size: int) -> dict[int, float]:

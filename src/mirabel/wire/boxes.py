@@ -37,7 +37,7 @@ from mirabel.learning.exchange.variants import ModelPointer as ModelPointer
 from mirabel.learning.exchange.variants import VariantPointer as VariantPointer
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.learning.variants.cameras import CAMERA_NAME_LENGTH_MAX, NAMED_CAMERAS
-from mirabel.scheduling.cohorts import Candidacy
+from mirabel.scheduling.cohorts import Announcement, Candidacy
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
@@ -142,6 +142,10 @@ class Report(Message, frozen=True, array_like=True):
     announced_round: NonNegativeInt | None = None
     candidacy: Candidacy | None = None  # if it has something to train on, invited or not
     load_failure: LoadFailure | None = None
+
+    @property
+    def announcement(self) -> Announcement:
+        return Announcement(self.announced_round, self.candidacy)
 
 
 class Directive(Message, frozen=True, array_like=True):

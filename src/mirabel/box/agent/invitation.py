@@ -5,15 +5,21 @@ from collections.abc import Callable, Sequence
 
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.updates import read_record, replace_record
-from mirabel.scheduling.cohorts import WEIGHT_MAX, Candidacy, compute_probability
+from mirabel.scheduling.cohorts import (
+    WEIGHT_MAX,
+    Candidacy,
+    compute_probability,
+    is_significant_change,
+)
 from mirabel.scheduling.demand import TaskGuidance
 
 _RATE_WINDOW_PERIODS = 1 / 6
 # A box that was not invited keeps its labels, but the cohort has stood in for their weight. If they
 # kept all of it, waiting would give quiet boxes the share of busy ones.
 _KEPT_WEIGHT_FRACTION = 0.1
-# A probability changes only by more than this factor, so that little training is abandoned.
-_CHANGE_FACTOR_MIN = 1.5
+# A box of a sampled group that delivered nothing after this many invitations in succession would
+# displace others. Its labels then lose weight like an uninvited box's, and it claims only a part.
+_MISSED_COUNT_MAX, _MISSED_WEIGHT_FRACTION = 2, 0.25
 # Labels that this many updates held in vain are retried only in rounds whose number is a multiple
 # of the interval, in which all such boxes meet. It is odd, since late labels take even rounds.
 _ATTEMPT_COUNT_MAX, _RETRY_INTERVAL = 8, 7
@@ -33,6 +39,8 @@ class Invitation:
         self._has_waited = False  # since its last counted update
         self._attempt_count = 0  # of updates with labels, since one counted or anything changed
         self._is_backing_off = False
+        self._missed_count = 0  # of invitations, since the replicas last accepted an update
+        self._was_accepted = self._has_threshold = False  # in this round
         self._group: int | None = None
         self.candidacy: Candidacy | None = None
 
@@ -46,17 +54,20 @@ class Invitation:
         return self.candidacy is None or self._draw < self.candidacy.probability
 
     @property
-    def is_sampled(self) -> bool:
-        return self.candidacy is not None and self.candidacy.probability < 1
+    def _is_unreliable(self) -> bool:
+        return self._has_threshold and self._missed_count >= _MISSED_COUNT_MAX
 
-    def start_round(self, round_number: int) -> None:
+    def start_round(self, round_number: int, had_cohort: bool = True) -> None:
+        """`had_cohort` is false if the box's whole group skipped the previous round."""
+        if had_cohort and self.candidacy is not None:
+            self._missed_count += self.is_invited and not self._was_accepted
+            if not self._is_drawn or self._is_unreliable:
+                self._has_waited = True
+                self._score *= _KEPT_WEIGHT_FRACTION
+                self._label_count *= _KEPT_WEIGHT_FRACTION
         is_stalled = self._attempt_count >= _ATTEMPT_COUNT_MAX
         self._is_backing_off = is_stalled and round_number % _RETRY_INTERVAL > 0
-        if not self._is_drawn:
-            self._has_waited = True
-            self._score *= _KEPT_WEIGHT_FRACTION
-            self._label_count *= _KEPT_WEIGHT_FRACTION
-        self._draw, self.candidacy = self._draw_fraction(), None
+        self._draw, self.candidacy, self._was_accepted = self._draw_fraction(), None, False
 
     def observe_labels(self, counts: Sequence[int], guidance: TaskGuidance, now_s: float) -> None:
         """`counts` are by task, and since the boot."""
@@ -74,17 +85,19 @@ class Invitation:
     def review_candidacy(
         self, group: int | None, has_labels: bool, guidance: TaskGuidance, remaining_s: float
     ) -> None:
-        """`group` is `None` if the box has nothing to train on."""
+        """`remaining_s` is of a whole period. `group` is `None` if there is nothing to train on."""
         previous, self.candidacy = self.candidacy, None
         self._attempt_count, self._group = self._attempt_count * (group == self._group), group
         if group is None:
             return
         expected = self._score + self._score_per_s * max(remaining_s, 0.0) if has_labels else 0.0
+        self._has_threshold = group in guidance.cohort_thresholds
         weight = min(max(expected, 1.0), WEIGHT_MAX)
+        weight *= _MISSED_WEIGHT_FRACTION if self._is_unreliable else 1
         probability = compute_probability(guidance.cohort_thresholds, group, weight)
         if previous is not None and previous.group == group and probability < 1:
-            low, high = sorted((probability, previous.probability))
-            probability = probability if high > _CHANGE_FACTOR_MIN * low else previous.probability
+            has_changed = is_significant_change(previous.probability, probability)
+            probability = probability if has_changed else previous.probability
         self.candidacy = Candidacy(group, weight, probability)
 
     def submit_update(self, payload: Bytes, has_labels: bool) -> Bytes:
@@ -104,8 +117,11 @@ class Invitation:
         }
         return replace_record(payload, invitation_probability=probability, **counts)
 
+    def record_accepted(self) -> None:
+        self._was_accepted, self._missed_count = True, 0
+
     def record_counted(self) -> None:
         self._score = max(self._score - self._submitted[0], 0.0)
         self._label_count = max(self._label_count - self._submitted[1], 0.0)
         self._submitted, self._has_waited = (0.0, 0.0), False
-        self._attempt_count = 0
+        self._attempt_count = self._missed_count = 0

@@ -14,6 +14,7 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.witness import WitnessStore
 from mirabel.box.live_counts import LiveCountLedger
 from mirabel.common.errors import InputError, OperationError
+from mirabel.scheduling.cohorts import Announcement
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import (
     PollPlanner,
@@ -62,7 +63,7 @@ class Reporter:
         self._failures = FailureLog("report")
         self._failed_time_s = -math.inf
         self._reported_round = 0  # `upload_round` of the last report
-        self._announced_round: int | None = 0  # of the last report
+        self._announcement = Announcement()  # of the last report
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
 
@@ -76,11 +77,10 @@ class Reporter:
             report.upload_round != self._reported_round
             and report.upload_result not in _DEFERRED_RESULTS
         )
-        # Each round has another cohort, whose members the closer must know.
-        is_sampled = report.candidacy is not None and report.candidacy.probability < 1
-        has_new_result |= is_sampled and report.announced_round != self._announced_round
         if self._planner.is_report_due(demand, has_new_result) or needs_directive:
             self._submit_demand(demand)
+        elif report.announcement.is_urgent(self._announcement):
+            self._signal.notify()
 
     def accept_push(self, directive: Directive) -> None:
         self._pushed = directive
@@ -133,7 +133,7 @@ class Reporter:
         client = self._context.client
         report = self._live_counts.attach_counts(self._create_report(self._demand))
         report = self._witnesses.attach_witness(report)
-        self._reported_round, self._announced_round = report.upload_round, report.announced_round
+        self._reported_round, self._announcement = report.upload_round, report.announcement
         try:
             directive = await client.send_report(report)
         except UnavailableError as error:

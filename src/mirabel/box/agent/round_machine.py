@@ -236,6 +236,8 @@ class RoundMachine:
             return []
         self._models.offer_pointer(directive.model)
         key = RoundKey(directive.round, directive.model.version)
+        if key != self.key:
+            self.invitation.start_round(key.round, had_cohort=not self._skips_early_round())
         if key != self.key and self._directive is not None:
             # A command may have ended the previous round at any time since the box last heard.
             self._start_time_s = min(self._end_time_s, self._heard_time_s)
@@ -288,6 +290,8 @@ class RoundMachine:
         if _get_key(upload) == self.key and self._phase is _Phase.SENDING:
             self._phase = _Phase.ACCEPTED if is_accepted else _Phase.FINISHED
             self._was_accepted |= is_accepted
+            if is_accepted:
+                self.invitation.record_accepted()
             self.wake_time_s = math.inf
         return self._record_result(upload.round, outcome.value, upload.digest)
 
@@ -383,8 +387,11 @@ class RoundMachine:
         """Return why the box neither trains, announces nor uploads in this round, or `None`."""
         if not self.invitation.is_invited:
             return "not_invited"
+        return "early_round" if self._skips_early_round() else None
+
+    def _skips_early_round(self) -> bool:
         # It would cost bytes, and the gate would delay the commit that other boxes wait for.
-        return "early_round" if self.is_early() and not self._models.selector.has_drift else None
+        return self.is_early() and not self._models.selector.has_drift
 
     def _review_invitation(self, directive: Directive, now_s: float) -> None:
         if self._phase is _Phase.TRAINING:
@@ -399,7 +406,7 @@ class RoundMachine:
                 group if has_labels or focus.drifted_cameras else None,
                 has_labels,
                 directive.guidance,
-                self._end_time_s - now_s,
+                max(self._end_time_s, self._start_time_s + self._round_period_s) - now_s,
             )
 
     def _record_counted(self) -> None:
@@ -424,7 +431,6 @@ class RoundMachine:
         self.key, self._phase, self._shortened_time_s = key, _Phase.TRAINING, -math.inf
         self._checkpoint, self._recovery, self._was_heard_in_time = None, _Recovery.UNTRIED, False
         self._was_accepted, self._models.turn = False, None
-        self.invitation.start_round(key.round)
         return effects
 
     def _keep_checkpoint(self, checkpoint: Checkpoint, now_s: float, *, completed: bool) -> None:

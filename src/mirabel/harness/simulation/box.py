@@ -56,6 +56,7 @@ from mirabel.learning.variants.label_turns import find_waiting_labels
 from mirabel.learning.variants.late_labels import describe_unused_labels
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.trials import TrialResult
+from mirabel.scheduling.cohorts import Announcement, ThresholdTracker
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
 from mirabel.scheduling.upload_timing import get_wait_limit_s
@@ -105,7 +106,7 @@ class SimulatedBox:
             context.model, context.policy.codec.get_update_bits(context.model.trains_scales)
         )
         self._invitations = scenario.create_generator(RandomStream.INVITATIONS, box_index)
-        self._announced_round = 0
+        self._announcement, self._thresholds = Announcement(), ThresholdTracker()
         self._interval, self._closed_round = first_interval, first_interval.round
         self._tick = 0
         self._delayed_reports: list[tuple[float, DemandReport]] = []
@@ -133,6 +134,9 @@ class SimulatedBox:
         if self.id in interval.counted_box_ids:
             self._counted_round = self._closed_round.round
         self._interval = interval
+        self._thresholds.observe_thresholds(interval.guidance.cohort_thresholds)
+        if self._thresholds.is_affected(self._announcement):  # stands in for a gateway's push
+            self._polls.poll_time_s = min(self._polls.poll_time_s, interval.start_s)
         while True:
             time_s, handle_event = self._find_next_event()
             if time_s >= interval.end_s:
@@ -255,10 +259,7 @@ class SimulatedBox:
             delay_s = self._conditions.draw_report_delay_s(now_s, self._generator)
             self._delayed_reports.append((now_s + delay_s, demand))
             self._delayed_reports.sort(key=lambda item: item[0])
-        elif (
-            self._machine.invitation.is_sampled
-            and self._get_announced_round() != self._announced_round
-        ):
+        elif self._create_announcement().is_urgent(self._announcement):
             self._request_directive(now_s)
         if tick % _TICKS_PER_COMPUTE_SAMPLE == 0:
             sample = ComputeSample(
@@ -334,14 +335,15 @@ class SimulatedBox:
         self._polls.record_reply(directive.remaining_s, now_s, self._machine.is_urgent)
         self._flush_state(now_s)
 
-    def _get_announced_round(self) -> int:
-        return self._machine.get_announced_round(self._trainer.get_log_end_position())
+    def _create_announcement(self) -> Announcement:
+        round_number = self._machine.get_announced_round(self._trainer.get_log_end_position())
+        return Announcement(round_number, self._machine.invitation.candidacy)
 
     def _announce_update(self, now_s: float) -> None:
-        self._announced_round = self._get_announced_round()
-        candidacy, selector = self._machine.invitation.candidacy, self._selector
+        round_number, candidacy = self._announcement = self._create_announcement()
+        selector = self._selector
         is_alarmed = bool(selector.alarms.list_tasks())
-        entry = create_entry(self._announced_round, candidacy, selector.variant, is_alarmed)
+        entry = create_entry(round_number or 0, candidacy, selector.variant, is_alarmed)
         self._announcements.append(DeliveredAnnouncement(now_s, self._index, candidacy, entry))
 
     def _run_trainer(self, now_s: float) -> None:
