@@ -1,16 +1,13 @@
 """Labels that a restore, an old disk or a deletion loses or repeats, and boots that never serve."""
 
-import asyncio
 import json
 import shutil
-import time
 
 import safetensors.numpy
 
 from mirabel.box.storage.task_history import TaskHistory
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
 from mirabel.learning.model.spec import TaskSpec
-from mirabel.learning.variants.selection import VariantSelector
 from mirabel.wire.boxes import UploadStatus
 from tests.box.agent.conftest import box, fleet  # noqa: F401
 from tests.box.agent.test_label_faults import count_labels, get_segments
@@ -18,7 +15,6 @@ from tests.box.storage.test_frames import Clock, create_request, list_kept_numbe
 from tests.support.known_issues import mark_known_issue
 from tests.support.label_life import run_faulty_box
 from tests.support.virtual_box import MODEL
-from tests.support.waiting import wait_until_async
 
 
 @mark_known_issue("a box records which labels only its last update counted")
@@ -88,20 +84,3 @@ def test_parked_box_with_no_coverage_expires_its_frames(tmp_path):
     clock.advance(600)
     store.delete_expired()
     assert list_kept_numbers(store, 1) == []
-
-
-@mark_known_issue("a flush observes every waiting label on the agent's event loop")
-async def test_agent_runs_other_tasks_while_it_observes_many_labels(box, fleet, monkeypatch):  # noqa: F811
-    def observe_labels(*_):
-        events.append("label")
-        asyncio.get_running_loop().call_soon(events.append, "other task")
-        time.sleep(0.1)
-
-    events = []
-    monkeypatch.setattr(VariantSelector, "observe_labels", observe_labels)
-    monkeypatch.setattr("mirabel.box.agent.main._EXAMPLE_BYTES_MAX", 1)
-    await box.boot()
-    for _ in range(5):
-        box.state.record_label(bytes(fleet.model.spec.input_bytes), 0, 0, False, 1)
-    await wait_until_async(lambda: len(events) == 10)
-    assert "other task" in events[:5]

@@ -124,46 +124,50 @@ class _ExampleRing:
                 ("cameras", np.int8),
             ]
         )
-        self._record_bytes = _RECORD_HEADER.size + self._dtype.itemsize
-        row_count = min(RING_ROW_COUNT, max(RING_BYTES_MAX // self._record_bytes, 1))
+        self.record_bytes = _RECORD_HEADER.size + self._dtype.itemsize
+        row_count = min(RING_ROW_COUNT, max(RING_BYTES_MAX // self.record_bytes, 1))
         # The page that holds the consumer's offset is not free yet.
-        page_count = 2 + row_count * self._record_bytes // mmap.PAGESIZE
+        page_count = 2 + row_count * self.record_bytes // mmap.PAGESIZE
         self._memory = mmap.mmap(-1, page_count * mmap.PAGESIZE)
         self._write_offset = _allocate_counters(1)
         self._read_offset = _allocate_counters(1)
 
+    def count_rows(self) -> int:
+        return (self._write_offset[0] - self._read_offset[0]) // self.record_bytes
+
     def has_capacity(self, row_count: int) -> bool:
-        stop = self._write_offset[0] + row_count * self._record_bytes
+        stop = self._write_offset[0] + row_count * self.record_bytes
         return stop - _round_down_to_page(self._read_offset[0]) <= len(self._memory)
 
     def append_row(self, content: bytes) -> bool:
         if not self.has_capacity(1):
             return False
         start = self._write_offset[0]
-        stop = start + self._record_bytes
-        record = memoryview(_RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content)
-        for part in self._split_range(start, stop):
-            length = part.stop - part.start
-            self._memory[part], record = record[:length], record[length:]
-        self._write_offset[0] = stop
+        record = _RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content
+        memory, offset = self._memory, start % len(self._memory)
+        if (tail_bytes := len(memory) - offset) >= len(record):
+            memory[offset : offset + len(record)] = record
+        else:
+            memory[offset:] = record[:tail_bytes]
+            memory[: len(record) - tail_bytes] = record[tail_bytes:]
+        self._write_offset[0] = start + self.record_bytes
         return True
 
     def read_rows(self, bytes_max: int) -> CameraExamples:
-        rows, first = bytearray(), self._read_offset[0]
-        row_count_max = max(bytes_max // self._record_bytes, 1)
-        stop = min(self._write_offset[0], first + row_count_max * self._record_bytes)
-        for start in range(first, stop, self._record_bytes):
-            parts = self._split_range(start, start + self._record_bytes)
-            record = memoryview(b"".join(self._memory[part] for part in parts))
-            content = record[_RECORD_HEADER.size :]
-            if _RECORD_HEADER.unpack_from(record) == (zlib.crc32(content), len(content)):
-                rows += content
+        first, size = self._read_offset[0], self.record_bytes
+        stop = min(self._write_offset[0], first + max(bytes_max // size, 1) * size)
+        records = memoryview(b"".join([self._memory[x] for x in self._split_range(first, stop)]))
+        rows = []
+        for start in range(0, len(records), size):
+            content = records[start + _RECORD_HEADER.size : start + size]
+            if _RECORD_HEADER.unpack_from(records, start) == (zlib.crc32(content), len(content)):
+                rows.append(content)
         # Release the pages before the producer may reuse them.
         for part in self._split_range(_round_down_to_page(first), _round_down_to_page(stop)):
             self._memory.madvise(mmap.MADV_REMOVE, part.start, part.stop - part.start)
         self._read_offset[0] = stop
-        table = np.frombuffer(rows, self._dtype)
-        return CameraExamples(**{name: table[name].copy() for name in self._dtype.names or ()})
+        table = np.frombuffer(b"".join(rows), self._dtype)
+        return CameraExamples(*[table[name].copy() for name in self._dtype.names or ()])
 
     def _split_range(self, start: int, stop: int) -> list[slice]:
         """Return the zero to two parts of the memory that hold offsets `start` to `stop`."""
@@ -232,6 +236,7 @@ class SharedState:
         self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
         self._label_log_end = _Record(_POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
         self._examples = _ExampleRing(model)
+        self.example_bytes = self._examples.record_bytes  # that `read_examples` counts for a row
         self.cameras = CameraTable(model)
 
     # Called in the supervisor, the agent or the trainer.
@@ -368,14 +373,23 @@ class SharedState:
         """Remove and return the oldest examples, possibly none. Only one process may call this."""
         return self._examples.read_rows(bytes_max)
 
-    def record_label_flush(self, now_s: float) -> None:
-        """Release the stored labels to the trainer. Call this before `read_examples`."""
-        end, flushes = (
-            _POSITION_FORMAT.unpack(self._label_log_end.read()),
-            self.list_label_flushes(),
-        )
-        if not flushes or end > flushes[-1].end:
-            content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
+    def count_unread_examples(self) -> int:
+        return self._examples.count_rows()
+
+    def get_label_log_end(self) -> LogPosition:
+        """Return the end of the stored labels. `read_examples` has had, or has, all of them."""
+        return LogPosition(*_POSITION_FORMAT.unpack(self._label_log_end.read()))
+
+    def get_released_log_end(self) -> LogPosition:
+        """Return the `end` of the last flush."""
+        content = self._label_flushes.read()[-_POSITION_FORMAT.size :]
+        return LogPosition(*_POSITION_FORMAT.unpack(content)) if content else LogPosition(0, 0)
+
+    def record_label_flush(self, time_s: float, end: LogPosition | None = None) -> None:
+        """Release the labels before `end` to the trainer, or by default all that are stored."""
+        end, content = end or self.get_label_log_end(), self._label_flushes.read()
+        if not content or end > _POSITION_FORMAT.unpack(content[-_POSITION_FORMAT.size :]):
+            content += _FLUSH_FORMAT.pack(time_s, *end)
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
     def record_dropped_labels(self, cause: DropCause, label_count: int, position: int) -> None:

@@ -39,9 +39,8 @@ class LabelReviewer:
             return
         is_late = self._selector.needs_unused_labels(job.key.round, job.used_labels, now_s)
         if is_late or self._machine.begin_turn_review(job, now_s):
-            flushes = self._context.shared_state.list_label_flushes()
             self._is_busy = True
-            log_end = flushes[-1].end if flushes else LogPosition(0, 0)
+            log_end = self._context.shared_state.get_released_log_end()
             self._requests.put_nowait((job, log_end, is_late))
 
     async def run(self) -> None:

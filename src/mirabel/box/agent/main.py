@@ -18,6 +18,7 @@ from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.drift_recorder import DriftRecorder
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
+from mirabel.box.agent.label_observer import LabelObserver
 from mirabel.box.agent.label_review import LabelReviewer
 from mirabel.box.agent.reporter import REPORT_BYTES, Reporter
 from mirabel.box.agent.swap_recorder import SwapRecorder
@@ -44,8 +45,6 @@ from mirabel.wire.client import RefusedError, UnavailableError, create_session, 
 from mirabel.wire.fleet import compute_settings_checksums
 
 logger = logging.getLogger(__name__)
-
-_EXAMPLE_BYTES_MAX = 4 << 20  # bounds each copy from the server's ring
 
 
 class Agent:
@@ -74,6 +73,7 @@ class Agent:
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
+        self._labels = LabelObserver(self._selector, context.shared_state)
         self._reviewer = LabelReviewer(context, self._selector, self._machine, self._flush_state)
         self._flush_time_s = 0.0
         self._round_bytes: Counter[str] = Counter()
@@ -87,6 +87,7 @@ class Agent:
         self._tasks.create_task(self._installer.run())
         self._tasks.create_task(self._reporter.run())
         self._tasks.create_task(self._reviewer.run())
+        self._tasks.create_task(self._labels.run(self._flush_state))
         self._tasks.create_task(self._swaps.sync_periodically(self._context.disk))
         self._tasks.create_task(self._save_usage_on_signal())
         if self._context.config.server.stored_frames is not None:
@@ -126,13 +127,12 @@ class Agent:
         self._flush_time_s = now_s = time.monotonic()
         state = self._context.shared_state
         self._observed_label_count = sum(state.labelled)
-        state.record_label_flush(now_s)
-        while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
-            self._selector.observe_labels(examples, now_s)
+        self._labels.observe_labels(now_s)
         self._review_choice(now_s)
         self._uploader.observe_labels()
         self._channel.send_job(job := self._machine.get_job())
-        self._reviewer.review_labels(job, now_s)
+        if not self._labels.is_flushing:
+            self._reviewer.review_labels(job, now_s)
         self._count_traffic()
 
     def _review_choice(self, now_s: float) -> None:

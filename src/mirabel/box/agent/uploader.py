@@ -151,8 +151,7 @@ class Uploader:
         self._on_job_change()
 
     def _get_log_end(self) -> LogPosition:
-        flushes = self._context.shared_state.list_label_flushes()
-        return flushes[-1].end if flushes else LogPosition(0, 0)
+        return self._context.shared_state.get_released_log_end()
 
     async def _recover_update(self, job: TrainingJob) -> None:
         context, log_end = self._context, self._get_log_end()

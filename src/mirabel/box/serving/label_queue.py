@@ -96,8 +96,7 @@ class LabelQueue:
         self._groups = queue.SimpleQueue[list[LabelWrite]]()
         self._result: list[WriteState] | Exception | None = None  # set by the thread
         self.log_end = LogPosition(0, 0)  # of the writes that `poll_writes` has returned
-        flushes = shared_state.list_label_flushes()
-        segment_number_min = flushes[-1].end.segment_number if flushes else 1
+        segment_number_min = max(shared_state.get_released_log_end().segment_number, 1)
         # While an append runs, only the thread uses these.
         self._log = LabelLogWriter(
             config.data_dir,
