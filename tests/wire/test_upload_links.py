@@ -183,3 +183,16 @@ async def test_a_waiting_upload_sees_progress_without_a_probe(tmp_path, monkeypa
         client, upload = replica.create_client(BOX_ID), replica.create_upload(BOX_ID)
         await client.put_update(replica.urls[0], upload, 0, connection)
     assert len(byte_counts) > 3
+
+
+async def test_a_replicas_wait_is_not_measured_as_transfer_time(tmp_path, monkeypatch):
+    async def forward_late(*_):
+        await asyncio.sleep(wait_s)
+
+    wait_s = 4.0
+    monkeypatch.setattr(UploadSync, "forward_upload", forward_late)
+    async with run_embedded_replica(tmp_path) as replica:
+        client = replica.create_client(BOX_ID)
+        monkeypatch.setattr(client, "_base_timeout_s", 1.0)
+        await client.upload_update(replica.create_upload(BOX_ID))
+        assert client.measure_upload_s() < wait_s / 2

@@ -37,7 +37,7 @@ from mirabel.wire.boxes import (
 )
 from mirabel.wire.resolver import LastAddressResolver
 from mirabel.wire.stream import FRAME_BYTES_MAX, STREAM_PATH, Frame, Stream
-from mirabel.wire.upload_connection import UploadBody, UploadConnection
+from mirabel.wire.upload_connection import Progress, UploadBody, UploadConnection
 
 logger = logging.getLogger(__name__)
 
@@ -350,14 +350,18 @@ class CoordinatorClient:
                 await asyncio.sleep(min(factor * backoff_s, self._probe_interval_s))
 
         async def watch_progress() -> None:
-            byte_counts = dict.fromkeys(attempts, 0)
+            latest = dict.fromkeys(attempts, Progress())
             while True:
                 await asyncio.sleep(self._base_timeout_s / 4)
+                has_sent = has_received = False
                 for url, attempt in attempts.items():
-                    byte_count = attempt.connection.read_progress().transferred_bytes
-                    if byte_count not in (0, byte_counts[url]):
-                        byte_counts[url] = byte_count
-                        self._record_upload_progress()
+                    if (progress := attempt.connection.read_progress()).transferred_bytes:
+                        previous, latest[url] = latest[url], progress
+                        has_sent |= progress.acknowledged_bytes != previous.acknowledged_bytes
+                        has_received |= progress.transferred_bytes != previous.transferred_bytes
+                # An interim reply alone means that the upload waits for the replica, not the link.
+                if has_sent or has_received:
+                    self._record_upload_progress(was_waiting=not has_sent)
 
         starter = asyncio.create_task(start_attempts())
         watcher = asyncio.create_task(watch_progress())
@@ -392,13 +396,13 @@ class CoordinatorClient:
             await asyncio.sleep(interval_s)
 
     def measure_upload_s(self) -> float:
-        """Return the latest `upload_update`'s duration, without its stalls of over a timeout."""
+        """Return the latest `upload_update`'s duration, without the replica's waits and outages."""
         self._record_upload_progress()
         return self._upload_progress_time_s - self.upload_start_time_s - self._upload_stall_s
 
-    def _record_upload_progress(self) -> None:
+    def _record_upload_progress(self, was_waiting: bool = False) -> None:
         now_s = time.monotonic()
-        if (stall_s := now_s - self._upload_progress_time_s) > self._base_timeout_s:
+        if (stall_s := now_s - self._upload_progress_time_s) > self._base_timeout_s or was_waiting:
             self._upload_stall_s += stall_s
         self._upload_progress_time_s = now_s
 

@@ -19,6 +19,7 @@ class Progress(NamedTuple):
     transferred_bytes: int = 0  # those acknowledged, and those received, such as interim replies
     silence_s: float = 0.0  # since the last acknowledgement, if retransmissions go unanswered
     round_trip_s: float = 0.0  # smoothed; a busy replica's kernel still acknowledges at once
+    acknowledged_bytes: int = 0
 
 
 class UploadConnection:
@@ -57,7 +58,7 @@ class UploadConnection:
             info.ljust(_TCP_INFO.size, b"\0")
         )
         silence_s = silence_ms / 1000 if retransmit_count + probe_count > 1 else 0
-        return Progress(sum(byte_counts), silence_s, round_trip_us / 1e6)
+        return Progress(sum(byte_counts), silence_s, round_trip_us / 1e6, byte_counts[0])
 
     def _get_socket(self) -> socket.socket | None:
         if self._transport is None or self._transport.is_closing():
