@@ -9,12 +9,6 @@ from mirabel.coordinator.protocol import upload_sync
 from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.scheduling.upload_timing import WAIT_LIMIT_MAX_S
-from tests.box.training.test_trainer import (  # noqa: F401
-    channel,
-    collect_record,
-    job,
-    trainer,
-)
 from tests.coordinator.protocol.test_stable_step import fleet  # noqa: F401
 from tests.support.coordinators import run_embedded_replicas
 from tests.support.known_issues import mark_known_issue
@@ -39,15 +33,6 @@ async def close_round_with_straggler(fleet):  # noqa: F811
     await fleet.prepare_step()
     await fleet.send_updates([12])
     return (await fleet.close_round())[1]
-
-
-@mark_known_issue("a trainer that first runs after its stop time has planned no step")
-@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
-def test_labels_of_a_trainer_that_was_starved_all_round_keep_their_weight(trainer, channel, job):  # noqa: F811
-    trainer.accept_job(job, 0.0)
-    record = collect_record(trainer, channel, [job.stop_time_s + 1])
-    assert record is not None, "the agent reports `nothing_new`"
-    assert record.weight_counts == (200, 0, 0)
 
 
 @mark_known_issue("a slow gate measures only the updates that arrived before it began")

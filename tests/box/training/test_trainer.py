@@ -22,6 +22,8 @@ from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.position_ranges import POSITION_MAX
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -178,6 +180,41 @@ def test_labels_that_get_no_compute_have_weight_at_once_and_are_trained_on_later
     trainer.accept_job(start_next_round(job, checkpoint), 30.0)
     record = collect_record(trainer, channel, [30] * 99 + [100])
     assert (record.example_counts, record.arrival_counts) == ((200 - 8 * step_count, 30, 0), ())
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+def test_labels_of_a_trainer_that_was_starved_all_round_keep_their_weight(trainer, channel, job):
+    trainer.accept_job(job, 0.0)
+    record = collect_record(trainer, channel, [job.stop_time_s + 1])
+    assert record is not None, "the agent reports `nothing_new`"
+    assert record.weight_counts == (200, 0, 0)
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+@pytest.mark.parametrize("seed", range(8))
+def test_weight_has_every_label_wherever_the_trainer_is_starved(
+    tmp_path, trainer, channel, job, seed
+):
+    generator, label_count = np.random.default_rng(seed), 0
+    trainer.accept_job(job, 0.0)
+    for _ in range(generator.integers(1, 4)):
+        collect_checkpoints(trainer, channel, [30] * generator.choice([0, 1, 5, 150]))
+        append_labels(tmp_path, count := int(generator.integers(8, 40)))
+        trainer.accept_job(job, 30.0)
+        label_count += count
+    assert collect_record(trainer, channel, [101]).weight_counts == (200, label_count, 0)
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+@pytest.mark.parametrize("has_labels", [False, True])
+def test_starved_box_with_a_drift_reports_a_pending_step_only_with_labels(
+    trainer, channel, job, has_labels
+):
+    used = UsedLabels(0 if has_labels else POSITION_MAX - 1)
+    focus = TrainingFocus((20, 0, 0))
+    trainer.accept_job(msgspec.structs.replace(job, focus=focus, used_labels=used), 0.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101])
+    assert (checkpoint.payload, checkpoint.header.is_step_pending) == (None, has_labels)
 
 
 @pytest.mark.parametrize("trainer", ["dpp"], indirect=True)

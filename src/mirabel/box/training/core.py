@@ -138,7 +138,7 @@ class TrainerCore:
         if job.stop_time_s is None or now_s >= job.stop_time_s:
             if now_s >= self._get_checkpoint_time_s(job, learner):
                 self._is_checkpoint_sent = True
-                return Progress(now_s, self._build_checkpoint(job, learner))
+                return Progress(now_s, self._build_checkpoint(job, learner, now_s))
             if isinstance(self._step, Step) and self._step.kind != "alignment":
                 self._stop_training()
             progress = self._advance_step(job, learner, now_s, math.inf)
@@ -218,12 +218,16 @@ class TrainerCore:
         self._learner.start_round(weights, job.base.version, job.base.variant, job.used_labels)
         self._started = (job.key.round, job.base, job.used_labels)
 
-    def _build_checkpoint(self, job: TrainingJob, learner: VariantLearner) -> Checkpoint:
-        if isinstance(self._step, Step):
+    def _build_checkpoint(
+        self, job: TrainingJob, learner: VariantLearner, now_s: float
+    ) -> Checkpoint:
+        # A trainer that had no CPU time since its last step or its job has planned no step.
+        is_step_pending = isinstance(self._step, Step) or learner.has_due_step(now_s)
+        if is_step_pending:
             learner.count_untrained_examples()
         progress = learner.get_progress()
         next_used_labels = progress.used_labels if progress else job.used_labels
-        start, is_step_pending = job.used_labels.get_first_unused_position(), self._step is not None
+        start = job.used_labels.get_first_unused_position()
         header = CheckpointHeader(
             job.key, is_step_pending, job.focus.is_alarmed, next_used_labels, start
         )

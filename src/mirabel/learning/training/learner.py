@@ -305,6 +305,14 @@ class LocalLearner:
         self._uncharged_operations.total = 0.0
         return Step(units, batch, "labels", (0, self.labels.sequence), self._store.drawn_positions)
 
+    def has_due_step(self, now_s: float) -> bool:
+        """Return whether more compute would add to the update. It discards no finished step."""
+        if not self.labels:
+            return self.step_count == 0 and self.plan_alignment(now_s) is not None
+        if self._round is None or self.step_count == 0:
+            return self.plan_step(now_s) is not None
+        return self._is_step_due(self._round) and self.step_count < self._settings.step_count_max
+
     def plan_alignment(self, now_s: float) -> Step | None:
         """A new drift is aligned first. Then labels overrule that: on this box, or in the base."""
         aligner, state = self._aligner, self._round

@@ -214,6 +214,10 @@ class VariantLearner:
             return step
         return (self._learner.plan_step if has_training else self._learner.plan_alignment)(now_s)
 
+    def has_due_step(self, now_s: float) -> bool:
+        """As in `LocalLearner`. Trials and adaptation are no part of an update."""
+        return self._learner.has_due_step(now_s)
+
     def run_step(self, step: AnyStep) -> TrialResult | None:
         if isinstance(step, TrialStep):
             return TrialResult(step.trial, score_models(self._model, step.weights, step.rows))
