@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from mirabel.coordinator.fleet import guidance
+from mirabel.coordinator.node import Node
 from mirabel.gateway import streams
 from mirabel.gateway.reports import ReportService
 from mirabel.learning.exchange.deltas import apply_delta
@@ -43,6 +44,20 @@ async def test_version_is_pushed_and_its_delta_needs_no_other_connection(
         base, model = [await asyncio.to_thread(replica.operator.download_model, n) for n in (1, 2)]
         assert apply_delta(replica.model, base, delta) == model
         assert (await box.send_report()).round == 2
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+async def test_directives_are_numbered_and_say_whether_the_round_is_early(
+    tmp_path, monkeypatch, is_early
+):
+    monkeypatch.setattr(Node, "is_round_early", is_early)
+    async with run_embedded_replica(tmp_path) as replica, run_streaming_box(replica, "a") as box:
+        first = await box.send_report()
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+        push = (await wait_until_async(lambda: box.list_events("push")))[0]
+        last = await box.send_report()
+    assert [item.is_early for item in (first, push, last)] == [is_early] * 3
+    assert last.supersedes(push) and last.supersedes(first) and not first.supersedes(last)
 
 
 async def test_boxes_with_a_drift_are_told_first(tmp_path, monkeypatch):

@@ -1,8 +1,10 @@
 """Answers a box's report with a directive, and passes it on as a row of a batch."""
 
 import asyncio
+import itertools
 import logging
 import math
+import secrets
 import time
 
 import msgspec
@@ -39,6 +41,7 @@ class ReportService:
         self._failures = FailureTracker()
         self._round: OpenRound | None = None  # as of the last report
         self._has_reports = asyncio.Event()
+        self._sequences = zip(itertools.repeat(secrets.randbits(32)), itertools.count())
 
     async def accept_report(self, authorization: str, content: bytes) -> Report:
         follower = self._follower
@@ -76,6 +79,8 @@ class ReportService:
             signature=None if has_witness else offer.signature,
             attestation=b"" if has_witness else offer.attestation,
             lacks_update=box_id not in follower.held_box_ids,
+            is_early=state.is_early,
+            sequence=next(self._sequences),
         )
         period_s, update_bytes = state.period_s, state.update_bytes
         is_slow = self._slow_old_boxes.observe_report(report, directive, period_s, state.is_early)

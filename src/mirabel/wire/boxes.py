@@ -162,6 +162,21 @@ class Directive(Message, frozen=True, array_like=True):
     # Always empty. Boxes of 0.4.0 decode this position of the array, so no other field may take it.
     freeze_ages_s: tuple[tuple[float, float], ...] = ()
     attestation: bytes = b""  # of `model`, sent with `signature`; see `attested_models`
+    # A gateway of 0.6.0 or earlier sends neither of these.
+    is_early: bool | None = None  # whether only boxes with a drift upload in this round
+    sequence: tuple[int, int] | None = None  # an id of the gateway's process, and its counter
+
+    def is_newer_than(self, other: "Directive") -> bool:
+        """Two gateways' directives for one round have no order, so neither is newer."""
+        if self.supersedes(other) or other.supersedes(self):
+            return self.supersedes(other)
+        return (self.model.version, self.round) > (other.model.version, other.round)
+
+    def supersedes(self, other: "Directive") -> bool:
+        """Return whether the same gateway sent both, and `other` first."""
+        if self.sequence is None or other.sequence is None:
+            return False
+        return self.sequence[0] == other.sequence[0] and self.sequence[1] > other.sequence[1]
 
 
 class Receipt(Message, frozen=True):

@@ -59,6 +59,7 @@ class Reporter:
         self._streams = StreamKeeper(context.client, self, self._interval_s)
         self._poll_timer: asyncio.TimerHandle | None = None
         self._pushed: Directive | None = None  # the newest, until it is handled
+        self._applied: Directive | None = None  # the last one given to `on_directive`
         self._round = 0  # of the last current directive
         self._failures = FailureLog("report")
         self._failed_time_s = -math.inf
@@ -127,7 +128,8 @@ class Reporter:
             await self._push_signal.wait()
             if (directive := self._pushed) is not None:
                 self._pushed = None
-                self._finish_directive(directive, self._on_directive(directive))
+                if not self._is_superseded(directive):
+                    self._finish_directive(directive, self._on_directive(directive))
 
     async def _send_report(self) -> None:
         client = self._context.client
@@ -153,7 +155,11 @@ class Reporter:
                     self._streams.close_streams()  # each has the credential of its opening
             return
         self._failures.record_success()
-        self._pushed = None  # the reply is newer
+        if self._is_superseded(directive):  # a push has overtaken the reply
+            self._live_counts.record_acknowledgement()
+            return
+        if self._pushed is not None and not self._pushed.is_newer_than(directive):
+            self._pushed = None
         is_current = self._on_directive(directive)
         remaining_s = math.inf if directive.frozen else directive.remaining_s
         # An outage does not count towards a round's wait, so it makes no round overdue.
@@ -166,7 +172,12 @@ class Reporter:
         self._streams.record_reply(directive)
         self._finish_directive(directive, is_current)
 
+    def _is_superseded(self, directive: Directive) -> bool:
+        """Another gateway's older directive is stale instead, and the box leaves that gateway."""
+        return self._applied is not None and self._applied.supersedes(directive)
+
     def _finish_directive(self, directive: Directive, is_current: bool) -> None:
+        self._applied = directive
         self._round = directive.round if is_current else self._round
         remaining_s = math.inf if directive.frozen else directive.remaining_s
         self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())

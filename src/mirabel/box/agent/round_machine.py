@@ -377,6 +377,9 @@ class RoundMachine:
         return self._was_heard_in_time and self.last_result.round != self.key.round
 
     def is_early(self) -> bool:
+        """Behind a gateway of 0.6.0 or earlier, only the round's duration shows it."""
+        if self._directive is not None and self._directive.is_early is not None:
+            return self._directive.is_early
         return self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
 
     def _has_labels(self, log_end_position: int) -> bool:

@@ -329,6 +329,7 @@ class SimulatedBox:
             False,
             pointer,
             interval.guidance,
+            is_early=current.is_early(scenario.round_period_s),
         )
         directive = self._faults.alter_directive(directive, now_s)
         self._perform_effects(self._machine.accept_directive(directive, now_s), now_s)

@@ -47,7 +47,7 @@ from mirabel.learning.variants.lifecycle import record_rejections
 from mirabel.scheduling.cohorts import CandidateCounter, compute_thresholds
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.report_timing import get_tick_interval_s
-from mirabel.scheduling.upload_timing import EARLY_ROUND_FRACTION, scale_to_period
+from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.wire.manifest import Manifest
 
 # A box hears the task weights as they were at the start of the interval.
@@ -192,8 +192,7 @@ class SimulatedCoordinator:
         return manifest
 
     def _is_round_early(self) -> bool:
-        duration_s = self.open_round.end_s - self.open_round.start_s
-        return duration_s < EARLY_ROUND_FRACTION * self._context.scenario.round_period_s
+        return self.open_round.is_early(self._context.scenario.round_period_s)
 
     def _get_base(self) -> BaseVersion:
         current = self._head.current

@@ -10,6 +10,7 @@ from mirabel.learning.exchange.updates import UpdateSummary
 from mirabel.learning.exchange.variants import VariantTable
 from mirabel.scheduling.cohorts import Candidacy
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
+from mirabel.scheduling.upload_timing import EARLY_ROUND_FRACTION
 
 
 class CommittedVersion(NamedTuple):
@@ -27,6 +28,9 @@ class OpenRound(msgspec.Struct, frozen=True):
     end_s: float  # after the scenario's end, if that cuts the round short
     opened_s: float  # when the previous round was decided
     version: int
+
+    def is_early(self, period_s: float) -> bool:
+        return self.end_s - self.start_s < EARLY_ROUND_FRACTION * period_s
 
 
 class Interval(msgspec.Struct, frozen=True):
