@@ -1,13 +1,16 @@
-# Two slow boxes keep a round open for over 15 s (open)
+# A few slow uploads keep a round open
 
-**Found by.** An independent test of [the fix for arriving uploads](bug-grace-ignores-arriving-uploads.md) (a model).
+**Found by.** An independent test of [the fix for arriving uploads](bug-grace-ignores-arriving-uploads.md) (a model). An audit (a model) found that the first fix covered only two uploads.
 
-**Symptom.** Two to six uploads of 2 MB shared a link, at about 0.8 Mbit/s each. The round closed 19.4 to 22.4 s after its end (three runs), and
-`rounds_stalled` allows 15 s. At 1.3 Mbit/s in all, two uploads missed their round as before that fix, although they could have ended within the limit.
+**Symptom.** Three uploads on slow links held a round for 100 s. Two floods of 1,000 with a leader's crash, a few slow links and some buses in tunnels committed 35 and 10 s late.
 
-**Cause.** A regression of that fix: below 200 receipts, two arriving uploads extend the grace to 60 s or half the period. In the second case,
-probably only one of them was predicted to finish in time.
+**Cause.** Stragglers were cut only if they were two boxes, or had under 5% of every group's weight (1% during the wait). After any failure nothing was cut for 45 s, and one box
+in a tunnel held the round for 15 s, since it might be failing over. That fits both floods, whose logs we do not have.
 
-**Not fixed.** No fix has been tried. Closing after 15 s would drop those updates.
+**Fix.** Once 90% of each group's weight has arrived, the rest get 2 s, or 4 s after a failure, or three quarters of the wait so far in a long flood. A minority of up to 32 uploads with more weight
+gets 10 s, unless updates keep arriving. A queue no longer restarts these timers, and every replica runs them, so a successor does not start again.
 
-**Test.** `test_round_with_two_slow_uploads_closes_within_15_s_of_its_end` is expected to fail.
+**Cost.** A slow upload that a crash made start again is now late in a large round, and its labels count in the box's next update. A box of 0.4.0 is still waited for.
+
+**Tests.** `tests/coordinator/rounds/test_round_delays.py`: `test_round_with_three_slow_uploads_closes_within_15_s_of_its_end`, `test_slow_links_tunnels_and_a_crash_leave_a_flood_within_5_s`
+and `test_every_update_behind_a_full_shared_link_counts`.

@@ -31,6 +31,6 @@ async def test_closer_holds_every_update_and_its_successor_fetches_them(tmp_path
         successor = next(item for item in nodes if item.config.id == survivor.config.id)
         await wait_until_async(lambda: successor.leader_id not in (None, closer_id))
         await successor.replica.operations.set_frozen(False)
-        await successor.replica.rounds.close_round(successor.replica.view.get_head(), 10.0, False)
+        await successor.replica.rounds.close_round(successor.replica.view.get_head(), 10.0)
         [manifest] = await asyncio.to_thread(survivor.operator.list_manifests, 0)
         assert len(manifest.updates) == 3

@@ -106,7 +106,7 @@ class ScheduledNode(Node):
         self.is_closing = self.is_awaiting_uploads = False
         self._uncopied_peer_ids, self.peers.is_responsive = set(), bool
         self._early_round, self._accepting_ids, self._heartbeat_requests = int(is_early), set(), {}
-        self._observed_at = self._failed_at = self._returned_at = -math.inf
+        self._failed_at = -math.inf
 
     def _is_old_box(self, box_id):
         return False
@@ -119,7 +119,7 @@ class ScheduledNode(Node):
         items = self._schedules.items()
         return {key: () for name, item in items for key in self._box_ids[name][: item.held_count]}
 
-    async def close_round(self, head, timeout_s, is_early):
+    async def close_round(self, head, timeout_s):
         if is_within(self._election_s):
             remaining_s = self._election_s[1] - get_time_s()
             await asyncio.sleep(min(self._read_timeout_s, remaining_s + 0.01))
@@ -291,10 +291,10 @@ def test_the_round_waits_for_the_boxes_of_another_replicas_failed_worker():
     assert 6.5 <= measure_close_delay_s(b=moved) < 7
 
 
-@pytest.mark.parametrize(("stored_s", "expected_s"), [(13, 13), (math.inf, 18.6)])
+@pytest.mark.parametrize(("stored_s", "expected_s"), [(13, 13), (math.inf, 16.6)])
 def test_a_second_transfer_is_no_straggler(stored_s, expected_s):
     delay_s = measure_close_delay_s(
-        a=ScheduledUploads([-1] * 1000 + [stored_s]), b=ScheduledUploads(silence_s=(-30, math.inf))
+        a=ScheduledUploads([-1] * 8 + [stored_s]), b=ScheduledUploads(silence_s=(-30, math.inf))
     )
     assert delay_s == approximate(expected_s)
 

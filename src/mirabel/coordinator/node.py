@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -32,7 +33,6 @@ from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
 from mirabel.coordinator.replication.health import (
     HELD_FRACTION_MIN,
-    PAUSE_DURATION_MAX_S,
     Heartbeats,
     accepts_uploads,
     find_blocked_reason,
@@ -42,6 +42,7 @@ from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.replication.witness import WitnessCheck
 from mirabel.coordinator.rounds.closing_rule import RoundProgress
 from mirabel.coordinator.rounds.old_boxes import is_old_agent
+from mirabel.coordinator.rounds.outages import OutageLog
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.outdated_state import OutdatedState
@@ -101,13 +102,17 @@ class Node:
         self._flooded_at = -math.inf
         self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
         self.replica.view.on_new_head = self._continue_early_rounds
-        self._accepting_ids: set[str] = set()  # the replicas that took uploads at `_observed_at`
-        self._observed_at = self._failed_at = self._returned_at = -math.inf
+        self._accepting_ids: set[str] = set()  # the replicas that were last seen to take uploads
+        self._failed_at = -math.inf
         self.command_leases = CommandLeases(self.secret, self.access)
         self._heartbeat_requests: dict[str, tuple[float, Heartbeat]] = {}  # with their times
         self.close_failures = FailureTracker()
         self._blocked_reason: str | None = None
         self._warnings: tuple[str, ...] = ()
+
+    @functools.cached_property
+    def outages(self) -> OutageLog:
+        return OutageLog()
 
     @property
     def waiting_reason(self) -> str | None:
@@ -187,7 +192,7 @@ class Node:
         """Return what the closing rule needs to know about the open round."""
         round_number = self.replica.view.get_head().round
         heartbeats = self._observe_failures()
-        roster, now = self.guidance.roster, asyncio.get_running_loop().time()
+        roster, outages, now = self.guidance.roster, self.outages, asyncio.get_running_loop().time()
         relayed = {
             key: activity
             for item in heartbeats.values()
@@ -198,12 +203,16 @@ class Node:
             roster.list_expected(round_number, self.is_round_early),
             self.replica.uploads.get_uploads(round_number).keys(),
             activities,
-            lambda box_id: max(now - roster.get_report_time_s(box_id), 0.0),
-            now - self._returned_at,
+            lambda box_id: outages.get_available_s(roster.get_report_time_s(box_id), now),
+            outages.get_return_age_s(now),
             has_every_replica=len(activities) > len(self.peers.states),
             is_early=self.is_round_early,
             is_roster_partial=any(map(self.peers.is_responsive, self._uncopied_peer_ids)),
             is_old_box=self._is_old_box,
+            outage_duration_s=outages.duration_s,
+            omit_outages=lambda age_s: (
+                outages.get_available_s(now - age_s, now) if math.isfinite(age_s) else age_s
+            ),
         )
 
     def _is_old_box(self, box_id: str) -> bool:
@@ -224,15 +233,16 @@ class Node:
         latest = {key: self._get_latest_heartbeat(key) for key in self.peers.states}
         latest[own_id] = self.create_heartbeat()
         accepting = {key: item for key, item in latest.items() if item and accepts_uploads(item)}
-        was_paused = now - self._observed_at > PAUSE_DURATION_MAX_S
         # No heartbeat carries this: a replica's return moves no box of a closer that had a quorum.
-        if was_paused or own_id not in self._accepting_ids & accepting.keys():
-            self._returned_at = now
+        self.outages.observe_state(own_id in accepting, now)
+        if self.outages.has_just_resumed(now):  # a peer has failed only if it stays absent
+            self._accepting_ids |= accepting.keys()
+            return accepting
         if self._accepting_ids - accepting.keys():
             self.record_failure()
             if own_id in accepting:
                 accepting[own_id] = self.create_heartbeat()
-        self._accepting_ids, self._observed_at = set(accepting), now
+        self._accepting_ids = set(accepting)
         return accepting
 
     def _get_flood_closer(self, entry: UploadEntry) -> str | None:

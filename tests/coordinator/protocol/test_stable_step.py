@@ -88,15 +88,21 @@ async def fleet(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("has_drift", [False, True])
-async def test_close_runs_no_gate_and_rejects_a_straggler(fleet, has_drift):
+async def test_close_runs_no_gate_and_counts_an_update_from_after_the_first(fleet, has_drift):
+    async def is_gated_again():
+        steps = fleet.node.replica.rounds.stable_steps.values()
+        return any(len(step.entries) == 13 and step.is_gated.is_set() for step in steps)
+
     await fleet.send_updates(range(12))
     await fleet.prepare_step()
     assert fleet.node.guidance.guidance.stable_lead_s == 200
     await fleet.send_updates([12])
+    await wait_until_async(is_gated_again)
+    fleet.pass_count = 0
     if has_drift:
         await fleet.send_drifted_updates()
     counts, reasons = await fleet.close_round()
-    assert (counts[0], len(counts), reasons) == (12, 1 + has_drift, {"box-12": "after_gate"})
+    assert (counts[0], len(counts), reasons) == (13, 1 + has_drift, {})
     assert fleet.pass_count == 0
 
 
@@ -147,22 +153,23 @@ async def test_straggler_of_0_4_0_counts_since_it_keeps_no_labels(fleet, is_earl
     assert await fleet.close_round() == ({0: 13, 1: 1}, {})
 
 
-async def test_straggler_is_not_rejected_in_two_successive_rounds(fleet):
-    for expected in (({0: 12}, {"box-12": "after_gate"}), ({0: 13}, {})):
+async def test_timely_update_counts_although_a_slow_gate_has_begun(fleet):
+    for _ in range(2):
         await fleet.send_updates(range(12))
         await fleet.prepare_step()
         await fleet.send_updates([12])
-        assert await fleet.close_round() == expected
+        assert await fleet.close_round() == ({0: 13}, {})
 
 
-async def test_early_round_does_not_wait_for_a_gate_that_is_still_running(fleet):
-    fleet.is_hung = fleet.is_early = True
+@pytest.mark.parametrize("is_early", [False, True])
+async def test_close_abandons_a_running_gate_that_lacks_an_update(fleet, is_early):
+    fleet.is_hung, fleet.is_early = True, is_early
     await fleet.send_updates(range(3))
     await fleet.prepare_step()
     fleet.is_hung = False
+    await fleet.send_updates([3])
     await fleet.send_drifted_updates()
-    counts, reasons = await fleet.close_round()
-    assert (counts, set(reasons.values()), len(reasons)) == ({1: 1}, {"after_gate"}, 3)
+    assert await fleet.close_round() == ({0: 4, 1: 1}, {})
 
 
 @pytest.mark.parametrize(("pass_duration_s", "expected_count"), [(0.1, 1), (0.9, 0)])

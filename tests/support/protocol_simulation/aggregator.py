@@ -71,9 +71,6 @@ class ListingAggregator:
             targets.setdefault(variant, TargetPlan(parent, {})).coefficients[box_id] = summary[0]
         return RoundPlan(targets, {}, {})
 
-    def keeps_labels(self, summary):
-        return True
-
     def sum_updates(self, architecture, items):
         return msgspec.json.encode([(compute_digest(item), scale) for item, scale in items])
 

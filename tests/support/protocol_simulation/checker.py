@@ -20,9 +20,9 @@ def require(condition, message):
 
 
 class Checker:
-    def __init__(self, machines, has_slow_gate):
+    def __init__(self, machines):
         self._machines = machines
-        self._rejection_reasons = ["validation_failed", *["after_gate"] * has_slow_gate]
+        self._rejection_reasons = ["validation_failed"]
         self.head = None
         self.manifests = {}
         self.receipts = {}  # the payload, by round and box

@@ -135,7 +135,7 @@ class Machine:
                 await asyncio.sleep(random.uniform(0, ROUND_PERIOD_S / 2))
             # With no fault, a close must count whatever had been accepted when it began.
             world.checker.observe_close(head)
-            await replica.rounds.close_round(head, ROUND_PERIOD_S, is_early=head.round % 3 == 0)
+            await replica.rounds.close_round(head, ROUND_PERIOD_S)
 
 
 class SimulatedPeers:

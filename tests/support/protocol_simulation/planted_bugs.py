@@ -61,9 +61,9 @@ PLANTED_BUGS = {
     "sum_ignores_residuals": (summation, "sum_uploads", "reduction[1]", "[]"),
     "close_reuses_another_stable_sum": (
         StableStep,
-        "replace_total",
-        "target.coefficients == self.coefficients and self._has_entries(entries)",
-        "self.entries",
+        "find_total",
+        "target.coefficients == self.coefficients and has_entries",
+        "True",
     ),
     "boot_trusts_page_cache": (BlobStore, "load_files", "self._disk.sync_files(", "list("),
     "variant_is_not_retained": (StoredVersion, "list_keys", "self.models.values()", "[self]"),

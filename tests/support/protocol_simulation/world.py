@@ -59,7 +59,7 @@ class World:
         self.restart_delay_max_s = random.choice([0.01, 0.1, 1.0])
         replica_ids = [f"coordinator-{index}" for index in range(replica_count)]
         self.machines = {replica_id: Machine(self, replica_id) for replica_id in replica_ids}
-        self.checker = Checker(list(self.machines.values()), self.has_slow_gate)
+        self.checker = Checker(list(self.machines.values()))
         self.metadata_entries = {}
         self.outside = Process()  # boxes, the network and the metadata store
         self.processes = []

@@ -183,9 +183,6 @@ class ModelAggregator:
         planner = RoundCloser(self.get_model(*base.details.architecture), self.policy, None)
         return planner.plan_round(self._decode_base(base), decoded)
 
-    def keeps_labels(self, summary: bytes) -> bool:
-        return _SUMMARY_DECODER.decode(summary).keeps_labels
-
     def sum_updates(
         self, architecture: Architecture, items: Iterable[tuple[Bytes, float]]
     ) -> Bytes:

@@ -88,6 +88,8 @@ class GatewayRoutes:
             await view.wait_for_change(head, VIEW_INTERVAL_S)
             if view.head is not head:
                 self._announce_news()
+            if self._node.outages.has_just_resumed(loop.time()):
+                continue  # no gateway could renew its lease
             for key in [key for key, item in self._leases.items() if item.end_s < loop.time()]:
                 del self._leases[key]
                 self._node.record_failure()  # its boxes are moving

@@ -69,9 +69,6 @@ class Aggregator(Protocol):
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         """Weight the updates, given each box's `UploadEntry.summary`."""
 
-    def keeps_labels(self, summary: bytes) -> bool:
-        """Whether the box counts a rejected update's labels in its next one. It does not block."""
-
     def sum_updates(
         self, architecture: Architecture, items: Iterable[tuple[Bytes, float]]
     ) -> Bytes:

@@ -10,7 +10,6 @@ counts twice, however many replicas hold an update or close its round.
 """
 
 import asyncio
-import contextlib
 import dataclasses
 import functools
 from collections.abc import Mapping
@@ -32,11 +31,7 @@ from mirabel.coordinator.protocol.results import (
     record_result,
 )
 from mirabel.coordinator.protocol.revocations import Revocations
-from mirabel.coordinator.protocol.stable_step import (
-    AFTER_GATE_REASON,
-    FAST_GATE_DURATION_MAX_S,
-    StableStep,
-)
+from mirabel.coordinator.protocol.stable_step import StableStep
 from mirabel.coordinator.protocol.summation import sum_uploads
 from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.protocol.uploads import UploadStore
@@ -61,8 +56,6 @@ class Rounds:
     rejected_versions: dict[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
     # At most one, by the head's sequence.
     stable_steps: dict[int, StableStep] = dataclasses.field(default_factory=dict)
-    # Rejected as `AFTER_GATE_REASON` in the last round that this process decided.
-    deferred_box_ids: set[str] = dataclasses.field(default_factory=set)
 
     async def bootstrap_fleet(
         self, initial_model: bytes, frozen: bool, shares_small_steps: bool
@@ -90,16 +83,18 @@ class Rounds:
         await self.committer.store.swap_head(0, head)
 
     async def prepare_stable_step(self, head: Head) -> None:
-        """Gate the held updates of the stable model before the close, which then omits others."""
-        self.stable_steps.clear()
-        step = self.stable_steps[head.sequence] = StableStep()
+        """Gate the sum of the stable model's held updates before the close, unless that is done."""
         base, entries = await self._read_base(head), self._select_updates(head.round, {})
         if (target := (await self._plan_round(base, entries)).targets.get(STABLE)) is None:
             return
         entries = {box_id: entries[box_id] for box_id in sorted(target.coefficients)}
         plan = await self._plan_round(base, entries)
+        if self.stable_steps.get(head.sequence, StableStep()).find_total(plan, entries):
+            return
+        self.stable_steps.clear()
+        step = self.stable_steps[head.sequence] = StableStep()
         totals = await self._compute_totals(head.round, base, plan, entries)
-        if totals and STABLE in totals:
+        if totals and not step.is_abandoned.is_set() and STABLE in totals:
             step.entries, step.total = entries, totals[STABLE]
             step.coefficients = plan.targets[STABLE].coefficients
             try:
@@ -111,7 +106,7 @@ class Rounds:
                 raise
             step.is_gated.set()
 
-    async def close_round(self, expected: Head, fetch_timeout_s: float, is_early: bool) -> None:
+    async def close_round(self, expected: Head, fetch_timeout_s: float) -> None:
         """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
         (head, revision), holders, receipts = await asyncio.gather(  # each takes a round trip
             self.committer.store.read_existing_head(),
@@ -123,11 +118,9 @@ class Rounds:
         base = await self._read_base(head)
         await self.revocations.confirm_exclusions(holders)
         for _ in range(SUM_ATTEMPT_COUNT_MAX):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(fetch_timeout_s):
-                    await self.sync.fetch_missing(holders)
+            await self.sync.fetch_while_progressing(holders, fetch_timeout_s)
             entries = self._select_updates(head.round, receipts)
-            if result := await self._aggregate_updates(head, base, entries, is_early):
+            if result := await self._aggregate_updates(head, base, entries):
                 lost = dict.fromkeys(sorted(receipts.keys() - entries.keys()), LOST_UPDATE_REASON)
                 reason = LOST_UPDATE_REASON if lost and not entries else result.skip_reason
                 rejected = {**result.rejected, **lost}
@@ -166,28 +159,19 @@ class Rounds:
         }
 
     async def _aggregate_updates(
-        self, head: Head, base: RoundBase, entries: Mapping[str, UploadEntry], is_early: bool
+        self, head: Head, base: RoundBase, entries: Mapping[str, UploadEntry]
     ) -> RoundResult | None:
         """Return `None` if an update was unreadable, and has been discarded."""
-
-        def may_reject(box_id: str) -> bool:
-            was_deferred = box_id in self.deferred_box_ids and not is_early
-            return aggregator.keeps_labels(entries[box_id].summary) and not was_deferred
-
         aggregator, plan = self.aggregator, await self._plan_round(base, entries)
-        step, late_ids = self.stable_steps.get(head.sequence, StableStep()), set[str]()
-        if aggregator.gate_duration_s > FAST_GATE_DURATION_MAX_S:
-            late_ids = await step.list_late_boxes(plan, entries, may_reject, is_early)
-        if late_ids:
-            entries = {key: entry for key, entry in entries.items() if key not in late_ids}
-            plan = await self._plan_round(base, entries)
+        step = self.stable_steps.get(head.sequence, StableStep())
+        if (total := step.find_total(plan, entries)) is None:
+            step.is_abandoned.set()
         if (totals := await self._compute_totals(head.round, base, plan, entries)) is None:
             return None
-        step.replace_total(plan, entries, totals)
+        if total is not None:
+            totals[STABLE] = total
         await asyncio.to_thread(aggregator.release_presummed, head.round)
-        result = await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
-        rejected = result.rejected | dict.fromkeys(late_ids, AFTER_GATE_REASON)
-        return dataclasses.replace(result, rejected=rejected)
+        return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
 
     async def _plan_round(self, base: RoundBase, entries: Mapping[str, UploadEntry]) -> RoundPlan:
         summaries = {box_id: entry.summary for box_id, entry in entries.items()}
@@ -237,7 +221,3 @@ class Rounds:
             head, revision, catalog, [manifest], blobs, remaining_s, read_guard
         ):
             record_rejections(self.rejected_versions, base.version, result.rejected)
-            self.deferred_box_ids.clear()
-            self.deferred_box_ids.update(
-                key for key, reason in result.rejected.items() if reason == AFTER_GATE_REASON
-            )

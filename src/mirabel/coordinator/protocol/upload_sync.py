@@ -32,6 +32,7 @@ LIST_LINGER_S = 0.1  # a replica beyond the majority gets this long to list its 
 FETCH_BYTES_MAX = 32 << 20  # in flight
 FETCH_CONCURRENCY_MAX = 64  # each takes a round trip, and a round has thousands
 FETCH_ATTEMPT_COUNT = 3  # on each holder
+FETCH_STALL_TIMEOUT_S = 10.0  # a close that is past its timeout continues while updates arrive
 
 
 class UploadSync:
@@ -90,7 +91,26 @@ class UploadSync:
                 holders[entry].append(replica_id)
         return holders
 
-    async def fetch_missing(self, holders: Mapping[UploadEntry, Sequence[str]]) -> None:
+    async def fetch_while_progressing(
+        self, holders: Mapping[UploadEntry, Sequence[str]], timeout_s: float
+    ) -> None:
+        """Like `fetch_missing`, but give up after `timeout_s` once no update arrives any more."""
+        loop = asyncio.get_running_loop()
+        end_s = loop.time() + max(timeout_s, FETCH_STALL_TIMEOUT_S)
+
+        def extend_timeout() -> None:
+            with contextlib.suppress(RuntimeError):  # it has expired, or the close has ended
+                timeout.reschedule(max(end_s, loop.time() + FETCH_STALL_TIMEOUT_S))
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(end_s) as timeout:
+                await self.fetch_missing(holders, extend_timeout)
+
+    async def fetch_missing(
+        self,
+        holders: Mapping[UploadEntry, Sequence[str]],
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> None:
         """Skip an update that none of its holders can send."""
         missing = [entry for entry in holders if not self._uploads.find_substitute(entry)]
         remaining = iter(missing)
@@ -98,6 +118,8 @@ class UploadSync:
         async def fetch_remaining() -> None:
             for entry in remaining:
                 await self._fetch_upload(entry, holders[entry])
+                if self._uploads.find_substitute(entry):
+                    on_progress()
 
         size = max((entry.size for entry in missing), default=1)
         count = min(len(missing), FETCH_CONCURRENCY_MAX, 1 + FETCH_BYTES_MAX // size)

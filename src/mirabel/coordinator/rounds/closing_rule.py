@@ -1,15 +1,15 @@
 """When a round closes. Only the number of counted updates and the commit's delay depend on it.
 
 A round closes at its end, unless expected updates are missing. It then waits while uploads
-progress, for at most `get_wait_limit_s`. If nearly all have arrived, or enough for an early round,
-it waits one grace period at most, except for a box of 0.4.0 whose upload progresses: that box
-would lose its labels. No early round waits longer than `EARLY_WAIT_MAX_S`.
+progress, for at most `get_wait_limit_s`. It does not wait long for stragglers, which their own
+links make late, except for a box of 0.4.0 whose upload progresses: that box would lose its labels.
+No early round waits longer than `EARLY_WAIT_MAX_S`.
 See journal/close-and-receipt.md.
 """
 
 import math
 import statistics
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Set
 from typing import NamedTuple
 
@@ -19,18 +19,33 @@ from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import get_failover_s, get_grace_s, get_wait_limit_s
 
-# Nearly all updates have arrived if no group lacks more of its weight than this at the round's end,
-MISSING_FRACTION_MAX = 0.05
-# or more than this one during the wait, when the last ones are the tail of a flood,
+# Once no group lacks more of its weight than this, the rest get a grace period,
+MISSING_FRACTION_MAX = 0.1
+# or this part of the wait so far, since they may be the tail of a flood.
+TAIL_WAIT_FRACTION = 0.75
+# With this little missing, or this few boxes of the fleet, they get only the grace period.
 LATER_MISSING_FRACTION_MAX = 0.01
-# or if the fleet lacks no more than this many.
 MISSING_COUNT_MAX = 2
+# After a failure they get this long, in which a box with a fast link moves and sends again.
+MOVE_DURATION_S = 4.0
+# A queue held their bodies back, so they get this long after it has drained.
+QUEUE_LINGER_S = 1.0
+# A minority with more weight is not waited for either, if no more than this many are uploading,
+SLOW_UPLOAD_COUNT_MAX = 32
+# and in this time fewer than this many have arrived. A full shared link exceeds one of the two.
+SLOW_WAIT_S = 10.0
+FLOOD_ARRIVAL_COUNT_MIN = 10
 # Boxes that wait for a failed replica show no progress on any other. Within this time each has sent
 # a report or an upload, seen it time out, and connected again.
 FAILOVER_DURATION_S = 15.0
-# For this long after a failure, an upload may be a box's second transfer, and so is no straggler.
+# After a short outage of the replicas, boxes retry within this multiple of its duration.
+RETRY_FACTOR = 2.0
+# For this long after a round's first failure, a slow upload may be a box's second transfer.
 RESEND_DURATION_S = 45.0
 STALL_TIMEOUT_MIN_S = 1.0
+# Overloaded senders pause together, so a stall must also last this part of the wait so far.
+STALL_WAIT_FRACTION = 0.25
+STALL_TIMEOUT_MAX_S = 10.0
 BACKLOG_DURATION_MIN_S = 0.1
 # A gateway that lags by more may hide an announced update. Otherwise its progress shows.
 GATEWAY_LAG_MAX_S = 1.0
@@ -59,16 +74,23 @@ class RoundProgress(NamedTuple):
     expected: Mapping[str, RosterEntry]  # by box
     held_box_ids: Collection[str]
     activities: Collection[UploadActivity]  # of the replicas that accept uploads
-    get_silence_s: Callable[[str], float]  # since a box's last report
+    get_silence_s: Callable[[str], float]  # since a box's last report, without outages
     return_age_s: float  # since this replica's own outage or pause ended
     has_every_replica: bool  # `activities` does, so no upload is unseen
     is_early: bool = False
     is_roster_partial: bool = False  # this replica has restarted, and is copying a peer's reports
     is_old_box: Callable[[str], bool] = lambda _: False  # whether its agent is of 0.4.0
+    outage_duration_s: float = math.inf  # of the one that `return_age_s` refers to
+    omit_outages: Callable[[float], float] = lambda age_s: age_s  # from the age of an event
 
     @property
     def has_every_announced_update(self) -> bool:
         return bool(self.expected) and all(key in self.held_box_ids for key in self.expected)
+
+
+def get_retry_duration_s(outage_duration_s: float) -> float:
+    """Return how long boxes may show no progress after an outage of the replicas."""
+    return min(max(RETRY_FACTOR * outage_duration_s, MOVE_DURATION_S), FAILOVER_DURATION_S)
 
 
 def compute_missing_fraction(
@@ -93,6 +115,10 @@ def has_enough_for_early_round(progress: RoundProgress) -> bool:
     return held_count >= min(count_min, EARLY_UPDATE_COUNT_MIN, len(progress.expected))
 
 
+def _is_small_part(missing_count: int, held_count: int) -> bool:
+    return missing_count <= MISSING_FRACTION_MAX * (missing_count + held_count)
+
+
 def _lacks_only_dropouts(progress: RoundProgress, missing_ids: Set[str]) -> bool:
     """Return whether `missing_ids` have little weight, and no replica may be receiving one."""
     return (
@@ -113,13 +139,16 @@ class ClosingRule:
         margin_s = max(get_failover_s(round_period_s), STALL_TIMEOUT_MIN_S)
         self._stall_timeout_s = min(margin_s, self._grace_s)
         self._report_interval_s = get_report_interval_s(round_period_s)
-        self._grace_end_s = math.inf
-        self._missing_fraction_max = MISSING_FRACTION_MAX
+        # These are values of `waited_s`.
+        self._tail_start_s = self._tail_end_s = self._few_end_s = math.inf
+        self._queue_end_s = self._resend_end_s = -math.inf
+        self._counts: deque[tuple[float, int]] = deque()  # of held updates, over `SLOW_WAIT_S`
 
     def should_close(self, progress: RoundProgress, waited_s: float) -> bool:
         """`waited_s` is the time since the round's end in which this replica had a quorum."""
         activities = progress.activities
-        expected_ids = set(progress.expected).union(*(item.started_box_ids for item in activities))
+        started_ids = set[str]().union(*(item.started_box_ids for item in activities))
+        expected_ids = started_ids.union(progress.expected)
         missing_ids = {key for key in expected_ids if key not in progress.held_box_ids}
         lag_max_s = GATEWAY_LAG_MAX_S if progress.expected else BACKLOG_DURATION_MIN_S
         is_lagging = any(item.gateway_lag_s > lag_max_s for item in activities)
@@ -141,21 +170,83 @@ class ClosingRule:
             limit_s = self._grace_s if has_enough else limit_s
         if waited_s >= limit_s:
             return True
-        fraction, self._missing_fraction_max = (
-            self._missing_fraction_max,
-            LATER_MISSING_FRACTION_MAX,
-        )
-        failure_age_s = self._get_failure_age_s(progress, missing_ids)
-        if has_queue or failure_age_s < RESEND_DURATION_S:
-            self._grace_end_s = math.inf
-        elif len(missing_ids) <= MISSING_COUNT_MAX or fraction >= compute_missing_fraction(
-            progress.expected, missing_ids, len(progress.held_box_ids)
+        uploading_ids = missing_ids & started_ids
+        self._observe_arrivals(progress, missing_ids, uploading_ids, waited_s)
+        failure_age_s, retry_s = self._find_failure(progress, missing_ids, started_ids)
+        if self._resend_end_s <= 0 and failure_age_s < RESEND_DURATION_S:
+            self._resend_end_s = waited_s - failure_age_s + RESEND_DURATION_S
+        if has_queue:
+            self._queue_end_s = waited_s + QUEUE_LINGER_S
+            return False
+        may_resend = waited_s < self._resend_end_s
+        if waited_s >= self._queue_end_s and self._has_only_stragglers(
+            progress, missing_ids, uploading_ids, waited_s, retry_s > 0 or may_resend
         ):
-            self._grace_end_s = min(self._grace_end_s, waited_s + self._grace_s)
-        return waited_s >= self._grace_end_s or (
-            failure_age_s >= FAILOVER_DURATION_S
-            and not has_queue
-            and all(self._has_stalled(item, missing_ids) for item in activities)
+            return True
+        timeout_s = min(STALL_WAIT_FRACTION * waited_s, STALL_TIMEOUT_MAX_S)
+        is_flood = len(uploading_ids) > SLOW_UPLOAD_COUNT_MAX
+        timeout_s = STALL_TIMEOUT_MAX_S if may_resend and is_flood else timeout_s
+        return retry_s <= 0 and all(
+            progress.omit_outages(item.idle_s)
+            >= max(self._get_stall_timeout_s(item, missing_ids), timeout_s)
+            for item in activities
+        )
+
+    def _observe_arrivals(
+        self,
+        progress: RoundProgress,
+        missing_ids: Set[str],
+        uploading_ids: Set[str],
+        waited_s: float,
+    ) -> None:
+        expected, held_count, counts = progress.expected, len(progress.held_box_ids), self._counts
+        counts.append((waited_s, held_count))
+        while len(counts) > 1 and counts[1][0] <= waited_s - SLOW_WAIT_S:
+            counts.popleft()
+        # Where nearly every update has arrived, a box that has not begun has dropped out.
+        awaited_ids = uploading_ids if _is_small_part(len(missing_ids), held_count) else missing_ids
+        if compute_missing_fraction(expected, awaited_ids, held_count) > MISSING_FRACTION_MAX:
+            self._tail_start_s = self._tail_end_s = math.inf
+        else:
+            fraction = compute_missing_fraction(expected, missing_ids, held_count)
+            wait_s = TAIL_WAIT_FRACTION * waited_s * (fraction > LATER_MISSING_FRACTION_MAX)
+            self._tail_start_s = min(self._tail_start_s, waited_s)
+            self._tail_end_s = min(self._tail_end_s, waited_s + max(wait_s, self._grace_s))
+        is_few = len(missing_ids) <= MISSING_COUNT_MAX
+        self._few_end_s = min(self._few_end_s, waited_s + self._grace_s) if is_few else math.inf
+
+    def _has_only_stragglers(
+        self,
+        progress: RoundProgress,
+        missing_ids: Set[str],
+        uploading_ids: Set[str],
+        waited_s: float,
+        has_failure: bool,
+    ) -> bool:
+        held_count = len(progress.held_box_ids)
+
+        def count_arrivals(duration_s: float) -> int:
+            start_s = waited_s - duration_s
+            counts = [count for time_s, count in self._counts if time_s <= start_s]
+            return held_count - (counts[-1] if counts else self._counts[0][1])
+
+        if waited_s >= self._tail_end_s:
+            ages_s = (item.failure_age_s for item in progress.activities)
+            is_moving = min(waited_s, progress.return_age_s, *ages_s) < MOVE_DURATION_S
+            # Repeated failures extend the wait only up to a bound.
+            if has_failure and is_moving and waited_s < self._tail_start_s + SLOW_WAIT_S:
+                return False
+            # Nobody knows how many unannounced updates follow, so their rate shows a flood's end.
+            is_announced = all(box_id in progress.expected for box_id in uploading_ids)
+            return is_announced or count_arrivals(self._grace_s) < FLOOD_ARRIVAL_COUNT_MIN
+        if has_failure and not _is_small_part(len(missing_ids), held_count):
+            if waited_s < self._resend_end_s:
+                return False
+            uploading_ids = missing_ids  # they may be moving after a further failure
+        return (waited_s >= self._few_end_s and not has_failure) or (
+            len(uploading_ids) <= min(SLOW_UPLOAD_COUNT_MAX, held_count)
+            and waited_s >= self._counts[0][0] + SLOW_WAIT_S
+            and count_arrivals(SLOW_WAIT_S) < FLOOD_ARRIVAL_COUNT_MIN
         )
 
     def _is_old_box_uploading(self, progress: RoundProgress, missing_ids: Set[str]) -> bool:
@@ -166,21 +257,31 @@ class ClosingRule:
             for box_id in item.started_box_ids
         )
 
-    def _has_stalled(self, activity: UploadActivity, missing_ids: Set[str]) -> bool:
+    def _get_stall_timeout_s(self, activity: UploadActivity, missing_ids: Set[str]) -> float:
         """A box whose upload has begun needs longer, to notice its stall and to move."""
         has_begun = not missing_ids.isdisjoint(activity.started_box_ids)
-        return activity.idle_s >= (self._grace_s if has_begun else self._stall_timeout_s)
+        return self._grace_s if has_begun else self._stall_timeout_s
 
-    def _get_failure_age_s(self, progress: RoundProgress, missing_ids: Collection[str]) -> float:
-        """Return the age of the latest failure, or infinity if every missing box is offline."""
-        age_s = min([progress.return_age_s, *(item.failure_age_s for item in progress.activities)])
-        started_ids = {key for item in progress.activities for key in item.started_box_ids}
+    def _find_failure(
+        self, progress: RoundProgress, missing_ids: Set[str], started_ids: Set[str]
+    ) -> tuple[float, float]:
+        """Return the latest failure's age, and how much longer boxes may show no progress.
+
+        A short outage is no failure. Nothing excuses the missing boxes if all are offline.
+        """
+        age_s = min((item.failure_age_s for item in progress.activities), default=math.inf)
+        age_s, return_age_s = progress.omit_outages(age_s), progress.return_age_s
+        retry_duration_s = get_retry_duration_s(progress.outage_duration_s)
+        if retry_duration_s >= FAILOVER_DURATION_S:
+            age_s = min(age_s, return_age_s)
+        retry_s = max(FAILOVER_DURATION_S - age_s, retry_duration_s - return_age_s)
 
         def is_offline(box_id: str) -> bool:
             silence_s, interval_s = progress.get_silence_s(box_id), self._report_interval_s
             # It has reported since the failure, so that does not explain its silence.
-            if silence_s < age_s and progress.has_every_replica and box_id not in started_ids:
+            has_reported = silence_s < min(age_s, return_age_s)
+            if has_reported and progress.has_every_replica and box_id not in started_ids:
                 return silence_s > interval_s + self._grace_s
-            return min(silence_s, progress.return_age_s) > interval_s + FAILOVER_DURATION_S
+            return silence_s > interval_s + FAILOVER_DURATION_S
 
-        return math.inf if all(map(is_offline, missing_ids)) else age_s
+        return (math.inf, 0.0) if all(map(is_offline, missing_ids)) else (age_s, retry_s)

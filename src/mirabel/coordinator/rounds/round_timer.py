@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError
@@ -51,31 +52,39 @@ class RoundTimer:
             self._node.close_failures.record_success()
 
     async def _prepare_stable_step(self, head: Head) -> None:
-        node = self._node
+        node, uploads = self._node, self._node.replica.uploads
+        prepared_at = observed_at = math.nan  # values of `uploads.added_at`
         while not head.frozen:
             gate_s, guidance = node.aggregator.gate_duration_s, node.guidance.guidance
             node.guidance.stable_lead_s = compute_stable_lead_s(gate_s, self._period_s)
             lead_s = guidance.stable_lead_s if guidance else 0.0
             is_due = lead_s > 0 and self._view.get_remaining_s() <= lead_s
+            # A later update changes the sum, which is gated again once arrivals pause.
+            is_due &= math.isnan(prepared_at) or prepared_at != uploads.added_at == observed_at
+            observed_at = uploads.added_at
             # Every replica does, since any may have to close the round after a failure.
             if is_due and not node.is_closing and node.waiting_reason is None:
+                prepared_at = observed_at
                 try:
                     await node.replica.rounds.prepare_stable_step(head)
                 except Exception as error:  # the close tries again
                     logger.warning("stable_step_not_prepared", extra={"error": repr(error)})
-                return
+                    return
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def _report_stalls(self, head: Head) -> None:
         node, loop = self._node, asyncio.get_running_loop()
-        state, changed_at, was_stalled = (False, False), loop.time(), False
+        stall_s, checked_at, was_closing, was_stalled = 0.0, loop.time(), False, False
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
-            if state != (state := (node.is_awaiting_uploads, node.is_closing)):
-                changed_at = loop.time()
-            stall_s = loop.time() - max(changed_at, node.replica.uploads.added_at)
+            is_active = node.is_awaiting_uploads or node.is_closing
+            if node.replica.uploads.added_at > checked_at or node.is_closing != was_closing:
+                stall_s = 0.0
+            elif is_active:  # an outage or a pause suspends it
+                stall_s += min(loop.time() - checked_at, PAUSE_DURATION_MAX_S)
+            checked_at, was_closing = loop.time(), node.is_closing
             limit_s = STALL_DURATION_MAX_S + 2 * node.aggregator.gate_duration_s * node.is_closing
-            if any(state) and stall_s > limit_s:
+            if is_active and stall_s > limit_s:
                 activity = "the close has run" if node.is_closing else "it has waited for updates"
                 cause = f"{activity} for over {limit_s:.0f} s with no new update"
                 self._record_failure(head, UnavailableError(cause))
@@ -88,12 +97,17 @@ class RoundTimer:
         node, loop = self._node, asyncio.get_running_loop()
         backoffs_s = generate_backoffs(*ERROR_BACKOFF_RANGE_S)
         rule, waited_s, checked_at = ClosingRule(self._period_s), 0.0, loop.time()
+        observed_s = -math.inf
 
         def is_due() -> bool:
+            nonlocal observed_s
             node.is_awaiting_uploads = False
             if self._should_close():
                 node.is_awaiting_uploads = not rule.should_close(node.get_progress(), waited_s)
                 return not node.is_awaiting_uploads
+            if waited_s - observed_s >= CHECK_INTERVAL_S:  # a successor continues the rule's timers
+                observed_s = waited_s
+                rule.should_close(node.get_progress(), waited_s)
             return False
 
         while not head.frozen:
@@ -130,7 +144,7 @@ class RoundTimer:
         node.is_closing = True
         logger.info("close_started", extra={"round": head.round, "waited_s": round(waited_s, 3)})
         try:
-            await node.replica.rounds.close_round(head, timeout_s, node.is_round_early)
+            await node.replica.rounds.close_round(head, timeout_s)
         except UnavailableError as error:
             node.record_failure()  # the same outage may have made boxes back off
             self._record_failure(head, error)

@@ -1,16 +1,14 @@
-"""Broken promises that a checker passes."""
+"""The checker of the protocol's simulation."""
 
 from unittest.mock import Mock
 
 from mirabel.common.files import compute_digest
 from mirabel.wire.manifest import RejectedUpdate
-from tests.support.known_issues import mark_known_issue
 from tests.support.protocol_simulation.checker import Checker, ViolationError
 
 
-@mark_known_issue("with a slow gate, the simulation's checker accepts the reason `after_gate`")
 def test_simulation_reports_a_rejection_after_a_slow_gate():
-    checker, violations = Checker([], has_slow_gate=True), []
+    checker, violations = Checker([]), []
     rejected = [RejectedUpdate("box", "after_gate", compute_digest(b"update"))]
     checker.manifests[1] = Mock(status="committed", updates=[], rejected=rejected)
     try:

@@ -1,4 +1,4 @@
-"""Updates that arrive in time, or have a 202, and do not count in their round."""
+"""A replica that takes over the close of a round."""
 
 import asyncio
 
@@ -9,9 +9,7 @@ from mirabel.coordinator.protocol import upload_sync
 from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.scheduling.upload_timing import WAIT_LIMIT_MAX_S
-from tests.coordinator.protocol.test_stable_step import fleet  # noqa: F401
 from tests.support.coordinators import run_embedded_replicas
-from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until_async
 
 
@@ -27,32 +25,8 @@ def nodes(monkeypatch):
     return latest
 
 
-async def close_round_with_straggler(fleet):  # noqa: F811
-    """Return the reasons by box. The last update arrives 100 s before the round's end."""
-    await fleet.send_updates(range(12))
-    await fleet.prepare_step()
-    await fleet.send_updates([12])
-    return (await fleet.close_round())[1]
-
-
-@mark_known_issue("a slow gate measures only the updates that arrived before it began")
-async def test_timely_update_counts_although_a_slow_gate_has_begun(fleet):  # noqa: F811
-    assert await close_round_with_straggler(fleet) == {}
-
-
-@mark_known_issue("only the process that decided the last round knows whom it rejected")
-async def test_new_closer_does_not_reject_a_box_in_a_second_successive_round(fleet, nodes):  # noqa: F811
-    first_reasons = await close_round_with_straggler(fleet)
-    await fleet.replica.stop()
-    await fleet.replica.start()
-    [fleet.node] = nodes.values()
-    second_reasons = await close_round_with_straggler(fleet)
-    assert not first_reasons.keys() & second_reasons.keys()
-
-
 @pytest.mark.cluster
 @pytest.mark.untimed
-@mark_known_issue("at the limit of the wait, a successor gets 2 s to fetch what it lacks")
 async def test_successor_of_a_crashed_closer_counts_every_accepted_update(
     tmp_path, monkeypatch, nodes
 ):

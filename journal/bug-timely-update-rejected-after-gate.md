@@ -1,0 +1,13 @@
+# A timely update is rejected as `after_gate`
+
+**Found by.** An audit of the promises (a model).
+
+**Symptom.** With a slow gate, an update that arrived before the round's end was rejected, while twelve others stepped the same model. P4 does not allow that.
+
+**Cause.** The close reused the sum that had been gated ahead of the end, and rejected later updates to keep it valid.
+
+**Fix.** Nothing is rejected for the gate's sake. Replicas gate the sum again when an update has changed it and arrivals pause, and the close runs the gate if the last sum is not the final one.
+
+**Cost.** With a gate of over 1 s, a late stable update delays the commit by the gate's time, and a variant in the same round waits too, also in an early round.
+
+**Tests.** `test_timely_update_counts_although_a_slow_gate_has_begun`, and the protocol's simulation, whose checker no longer accepts that reason.
