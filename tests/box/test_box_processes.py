@@ -367,7 +367,7 @@ def test_server_is_hung_from_its_first_missed_probe_until_it_responds(monkeypatc
         monkeypatch.setattr(state, "get_wake_count", lambda count=wake_count: count)
         assert watchdog.probe_server(watchdog.probe_time_s)
         ages_s.append(state.get_hang_age_s())
-    os.close(state.announcement_descriptor)
+    state.close_descriptors()
     assert ages_s == [None, None, 0, None]
 
 

@@ -3,7 +3,7 @@ import itertools
 import numpy as np
 import pytest
 
-from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, ErrorDetector
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, AlarmPredictor, ErrorDetector
 
 
 def list_scores(error_rates, seed, gate_error_rates=0.1, has_gate_data=True, labels_per_s=0.4):
@@ -74,3 +74,20 @@ def test_an_old_level_is_forgotten():
 def test_a_surge_has_no_false_alarm_in_half_an_hour_and_a_true_one_within_4_s():
     scores = list_scores([0.3] * 22_500 + [0.75] * 50, 0, 0.3, labels_per_s=12.5)
     assert max(scores[:22_500]) < ALARM_SCORE <= scores[-1]
+
+
+def list_predictions(error_rate, label_count, seed):
+    """Return the numbers of the labels at which `AlarmPredictor` expects an alarm."""
+    predictor, outcomes = AlarmPredictor(), np.random.default_rng(seed).random(label_count)
+    return [i for i, x in enumerate(outcomes.tolist()) if predictor.add_label(x < error_rate, 0.12)]
+
+
+def test_alarm_is_predicted_early_in_a_drift_and_three_times_at_most():
+    for seed in range(20):
+        numbers = list_predictions(0.8, 2000, seed)
+        assert len(numbers) == 3
+        assert numbers[-1] < 25
+
+
+def test_alarm_is_rarely_predicted_without_a_drift():
+    assert len(list_predictions(0.12, 100_000, seed=0)) < 30

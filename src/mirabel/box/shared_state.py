@@ -189,6 +189,8 @@ class SharedState:
         self.booted_at_s = time.monotonic()
         # Readable in the server after `wake_server`.
         self.announcement_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        # Readable in the agent after `wake_agent`.
+        self.agent_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._announcement = _Record(
             _VERSION_FORMAT.pack(0, 0, b"") + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
         )
@@ -203,6 +205,8 @@ class SharedState:
         self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
+        # By task: the stable model's without a drift, or 0 until the task has had a label.
+        self.normal_error_rates = _allocate_counters(TASK_COUNT_MAX).cast("B").cast("d")
         self._dropped_label_counts = _allocate_counters(len(_DROP_CAUSES))
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
@@ -240,6 +244,10 @@ class SharedState:
         self.cameras = CameraTable(model)
 
     # Called in the supervisor, the agent or the trainer.
+
+    def close_descriptors(self) -> None:
+        os.close(self.announcement_descriptor)
+        os.close(self.agent_descriptor)
 
     def announce_model(
         self,
@@ -415,6 +423,10 @@ class SharedState:
 
     def set_label_log_end(self, position: LogPosition) -> None:
         self._label_log_end.write(_POSITION_FORMAT.pack(*position))
+
+    def wake_agent(self) -> None:
+        """Have the agent observe the stored labels before its next tick."""
+        os.eventfd_write(self.agent_descriptor, 1)
 
     def acknowledge_wake(self) -> None:
         """Clear the eventfd. The supervisor restarts a server whose loop stops calling this."""

@@ -179,7 +179,7 @@ def run_box(
             # The counters and the device's clock start again, as after a boot. The announcement
             # stays, so the new server needs no coordinator and serves no older version.
             announcement = shared_state.get_announcement()
-            os.close(shared_state.announcement_descriptor)
+            shared_state.close_descriptors()
             shared_state = create_shared_state(model, config.data_dir)
             shared_state.follows_hang = True
             if announcement is not None:

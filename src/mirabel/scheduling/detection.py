@@ -25,6 +25,8 @@ _MEMORY_LABEL_COUNT = 400.0
 # The estimate starts at this ratio, with the weight of this many labels.
 _PRIOR = (0.95, 20.0)
 _PRIOR_WITHOUT_GATE = (0.5, 2.0)
+# `ALARM_SCORE`, plus the discount for the start of a surge, for a long one, and for a far larger.
+_WAKE_SCORES = (7.5, 9.5, 11.5)
 
 
 class ErrorDetector:
@@ -95,3 +97,24 @@ class ErrorDetector:
             score = self._scores[index] + math.log(likelihood_ratio)
             self._scores[index] = min(max(score, 0.0), SCORE_MAX + self._discount)
         self.is_alarmed = self.score >= (SUSPECTED_SCORE if self.is_alarmed else ALARM_SCORE)
+
+
+class AlarmPredictor:
+    """Tells the server when the `ErrorDetector` of one task is likely to alarm on its next labels.
+
+    It scores only the large rise, and ignores repeated frames and the labels' rate.
+    """
+
+    def __init__(self) -> None:
+        self._score, self._threshold_count = 0.0, 0
+
+    def add_label(self, is_wrong: bool, error_rate: float) -> bool:
+        """Return whether the score has reached its next threshold. Each counts once in a rise."""
+        fraction, count = _LOST_FRACTIONS[-1], self._threshold_count
+        score = self._score + math.log(1 - fraction + is_wrong * fraction / error_rate)
+        if score <= 0:
+            self._score, self._threshold_count = 0.0, 0
+            return False
+        self._score = min(score, SCORE_MAX)
+        self._threshold_count += count < len(_WAKE_SCORES) and score >= _WAKE_SCORES[count]
+        return self._threshold_count > count

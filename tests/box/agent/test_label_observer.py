@@ -1,7 +1,7 @@
 import asyncio
 import random
 import time
-from unittest.mock import Mock
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -41,7 +41,7 @@ def test_label_is_released_after_it_was_observed_and_with_that_time(monkeypatch,
     state.record_label_flush(0.0)
     monkeypatch.setattr(label_observer, "_SLICE_BYTES_MAX", 3 * state.example_bytes)
     monkeypatch.setattr(label_observer, "_PAUSE_FRACTION", 0.0)
-    observer = LabelObserver(Mock(observe_labels=observe_labels), state)
+    observer = LabelObserver(MagicMock(observe_labels=observe_labels), state)
     for step in range(200):
         for _ in range(generator.randrange(9) if step < 60 else 0):  # faster than the slices
             state.record_label(bytes(model.spec.input_bytes), 0, label_count, False, 1)
@@ -56,3 +56,14 @@ def test_label_is_released_after_it_was_observed_and_with_that_time(monkeypatch,
         (number, next(time_s for time_s, end in flushes if end.offset > number))
         for number in range(label_count)
     ]
+
+
+async def test_agent_that_the_server_wakes_reports_its_alarm_before_a_tick(box, fleet, monkeypatch):
+    monkeypatch.setattr("mirabel.box.agent.main.get_tick_interval_s", lambda _: 3600.0)
+    await box.boot()
+    await box.wait_for_version(1)
+    for _ in range(30):
+        box.state.record_label(bytes(fleet.model.spec.input_bytes), 0, 0, True, 1)
+    box.state.wake_agent()
+    await wait_until_async(lambda: any(x.demand.alarm_task_indices for x in fleet.reports))
+    assert 0 < box.state.normal_error_rates[0] < 1

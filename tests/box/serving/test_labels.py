@@ -1,3 +1,4 @@
+import select
 import time
 
 import msgspec
@@ -227,3 +228,17 @@ def test_agent_gets_the_camera_of_each_label(tmp_path):
         state = server.shared_state
         names = map(state.cameras.get_name, state.read_examples().cameras)
         assert list(names) == ["rear", "front"]
+
+
+@pytest.mark.parametrize(("is_wrong", "is_alarmed"), [(True, False), (False, False), (True, True)])
+def test_server_wakes_the_agent_only_for_errors_that_have_no_alarm(tmp_path, is_wrong, is_alarmed):
+    images = create_images(20)
+    with run_server_process(tmp_path) as server:
+        state = server.shared_state
+        state.drift_alarms[0] = is_alarmed
+        server.send_request(encode_inference(images, id="frames"))
+        answers = server.predict_probabilities(1, images).argmax(1)
+        labels = (answers == 0).astype(int) if is_wrong else answers
+        assert post_labels(server, ("frames", labels.tolist())).document["accepted"] == 1
+        is_woken = bool(select.select([state.agent_descriptor], [], [], 0)[0])
+        assert is_woken == (is_wrong and not is_alarmed)

@@ -43,6 +43,9 @@ class LabelObserver:
             byte_count = min(row_count, slice_row_count) * state.example_bytes
             if examples := state.read_examples(byte_count):
                 self._selector.observe_labels(examples, flush.time_s)
+                alarms = self._selector.alarms
+                for task in {*examples.task_indices.tolist()} & {*range(len(alarms.detectors))}:
+                    state.normal_error_rates[task] = alarms.predict_stable_error([task])
         if self._remaining_row_count or (self._flush and state.count_unread_examples()):
             end_s = time.monotonic()
             self._resume_at_s = end_s + _PAUSE_FRACTION * (end_s - now_s)

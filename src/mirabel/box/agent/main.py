@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import os
 import random
 import signal
 import ssl
@@ -84,6 +85,7 @@ class Agent:
         """Run until cancelled, and then save what is still only in memory."""
         loop = asyncio.get_running_loop()
         loop.add_reader(self._channel.agent_socket, self._receive_messages)
+        loop.add_reader(self._context.shared_state.agent_descriptor, self._report_error_rise)
         self._tasks.create_task(self._installer.run())
         self._tasks.create_task(self._reporter.run())
         self._tasks.create_task(self._reviewer.run())
@@ -113,10 +115,18 @@ class Agent:
                 await asyncio.sleep(interval_s)
         finally:
             loop.remove_reader(self._channel.agent_socket)
+            loop.remove_reader(self._context.shared_state.agent_descriptor)
             self._uploader.cancel_timer()
             self._flush_state()
             await self._swaps.finish_recording(self._measure_clock_offset())
             await self._save_usage()
+
+    def _report_error_rise(self) -> None:
+        """The server has labels that probably raise an alarm, which must not wait for a tick."""
+        os.eventfd_read(self._context.shared_state.agent_descriptor)
+        self._drift.observe_cameras(time.monotonic())
+        self._flush_state()
+        self._reporter.sample_demand(self._machine.is_awaiting_directive(time.monotonic()))
 
     def _flush_state(self) -> None:
         """Observe new labels, wake the trainer with its job, and count the traffic.

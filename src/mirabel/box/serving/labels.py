@@ -2,7 +2,7 @@
 
 import functools
 import reprlib
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
@@ -25,14 +25,17 @@ from mirabel.box.storage.recent_answers import (
     AnsweredRequest,
     RecentAnswers,
 )
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.detections import INT64_MAX, split_image_size
 from mirabel.learning.model.spec import TaskSpec
+from mirabel.scheduling.detection import AlarmPredictor
 
 _LOOKUP_COUNT = 256  # labels per search of the stored frames
 _RECENT_BODY_BYTES_MAX = 4096  # about 50 labels, which are applied without a job
 _STEP_LABEL_COUNT = 32  # labels per step of a job, where each takes about a microsecond
 # After a timeout, the repeat of a stored label is `accepted` for so many labels, then `unknown`.
 _UNREPORTED_COUNT_MAX = 16_384
+_ERROR_RATE_PRIOR = 0.2  # until the agent has estimated it
 
 _ID_PROBLEM = (
     "an id that is not a UUID may name several frames. Send the answer's parameters.label_token as "
@@ -99,6 +102,7 @@ class LabelEndpoint:
         # These leave `_writes` between two requests, since a search may precede their marks.
         self._reported_keys: list[_WriteKey] = []
         self._unmarked_answers: dict[_WriteKey, _Answer] = {}  # of the waiting writes
+        self._predictors = defaultdict[int, AlarmPredictor](AlarmPredictor)  # by task
 
     @property
     def is_writing(self) -> bool:
@@ -253,7 +257,7 @@ class LabelEndpoint:
         """Count the labels that have reached the disk, and mark their answers."""
         if not (writes := self._queue.poll_writes()):
             return
-        marks, has_stored = [], False
+        marks, has_stored, has_rise = [], False, False
         for write in writes:
             inputs, write.inputs = write.inputs, b""
             answer = self._unmarked_answers.pop((write.token_hash, write.task_index))
@@ -278,8 +282,17 @@ class LabelEndpoint:
                     write.variant,
                     write.camera,
                 )
+                if (
+                    write.variant == STABLE
+                    and not self._shared_state.drift_alarms[write.task_index]
+                ):
+                    rate = self._shared_state.normal_error_rates[write.task_index]
+                    predictor = self._predictors[write.task_index]
+                    has_rise |= predictor.add_label(write.is_wrong[row], rate or _ERROR_RATE_PRIOR)
         if has_stored:
             self._shared_state.set_label_log_end(self._queue.log_end)
+        if has_rise:
+            self._shared_state.wake_agent()
         if self._frames and marks:
             self._frames.mark_labelled(marks)
 

@@ -9,7 +9,6 @@ import contextlib
 import copy
 import functools
 import math
-import os
 import socket
 import time
 
@@ -48,7 +47,7 @@ def warm_up(
     request, json_bytes = _encode_request(model.spec)
     with contextlib.ExitStack() as stack:
         state = SharedState(model)
-        stack.callback(os.close, state.announcement_descriptor)
+        stack.callback(state.close_descriptors)
         device = Device(config.device, None, lambda: 1.0, state)
         engine = InferenceEngine(device, state, deadline_s)
         serving = msgspec.structs.replace(serving, batching="greedy")

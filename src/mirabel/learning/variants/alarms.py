@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 from collections.abc import Collection
 from functools import partial
-from statistics import fmean
 
 import numpy as np
 
@@ -134,7 +133,8 @@ class TaskAlarms:
 
     def predict_stable_error(self, tasks: Collection[int]) -> float:
         """Return the stable model's mean error on `tasks` of this box, before they drifted."""
-        return fmean(self.detectors[i].predict_error_rate(self._get_accuracy(i)) for i in tasks)
+        rates = [self.detectors[i].predict_error_rate(self._get_accuracy(i)) for i in tasks]
+        return sum(rates) / len(rates)
 
     def _get_accuracy(self, task: int) -> float:
         return 1 - _get_rate(self._gate_rates, task, 0)
