@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import select
 import socket
 import struct
 import time
@@ -15,7 +14,7 @@ from tritonclient.grpc import service_pb2
 
 from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.grpc.translation import parse_message, translate_request
-from mirabel.box.serving.http import HttpError, encode_reply
+from mirabel.box.serving.http import HttpError
 from mirabel.common.errors import InputError
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
@@ -26,9 +25,7 @@ from tests.support.known_issues import mark_known_issue
 from tests.support.scheduling import DEADLINE_S, draw_arrivals, list_requests, simulate_box
 from tests.support.serving import (
     create_images,
-    create_json_body,
     encode_inference,
-    encode_request,
     run_server_process,
 )
 
@@ -160,45 +157,6 @@ def test_refusal_after_a_short_timeout_counts_as_late(tmp_path):
             client.socket.sendall(request)
         require(client.read_reply().status == 503, "the request was not refused")
         assert server.shared_state.late_count[0] == 1
-
-
-@mark_known_issue("a connection gets one read for each poll, however many requests it holds")
-def test_requests_of_a_shared_connection_go_before_later_ones_of_others(monkeypatch):
-    def handle_request():
-        handled.append(None)
-        if len(handled) <= 30:  # a surge of later requests, on other connections
-            others[len(handled) % len(others)].sendall(REQUEST)
-        if len(handled) == 30:
-            reply_counts.append(shared.recv(1 << 16).count(b"HTTP/1.1 200"))
-        return encode_reply("done")
-
-    monkeypatch.setattr("mirabel.box.serving.connection.READ_BYTES", len(REQUEST))
-    handled, reply_counts = [], []
-    with contextlib.closing(LocalPool(handle_request)) as local:
-        shared, *others = [local.connect(b"")[0] for _ in range(31)]
-        shared.sendall(REQUEST * 10)
-        for client in others[-9:]:
-            client.sendall(REQUEST)
-        local.run_loop()
-    assert reply_counts[0] == 10
-
-
-@mark_known_issue("large JSON bodies are decoded in arrival order, whatever their task")
-def test_light_task_does_not_wait_behind_the_json_bodies_of_a_surge(tmp_path):
-    body = create_json_body(create_images(40))
-    with run_server_process(tmp_path) as server, select.epoll() as poller:
-        clients = [server.connect() for _ in range(40)]
-        for client in clients:
-            client.send_request(encode_request("/v2"))
-            poller.register(client.socket, select.EPOLLIN | select.EPOLLONESHOT)
-        with server.pause(0):
-            for client in clients:
-                task_name = "hazards" if client is clients[-1] else "crowding"
-                client.socket.sendall(encode_request(f"/v2/models/{task_name}/infer", body))
-        order = []
-        while len(order) < len(clients):
-            order += [descriptor for descriptor, _ in poller.poll()]
-        assert order.index(clients[-1].socket.fileno()) < len(clients) / 2
 
 
 @mark_known_issue("the timeouts of all connections are handled in one step of the event loop")

@@ -264,3 +264,23 @@ def test_request_is_not_dated_by_a_fin_that_follows_the_poll(create_pool):
     client.shutdown(socket.SHUT_WR)
     local.loop.handle_events()
     assert arrivals_s[1] < sent_s + 0.1
+
+
+def test_requests_of_a_shared_connection_go_before_later_ones_of_others(monkeypatch):
+    def handle_request():
+        handled.append(None)
+        if len(handled) <= 30:  # a surge of later requests, on other connections
+            others[len(handled) % len(others)].sendall(REQUEST)
+        if len(handled) == 30:
+            reply_counts.append(shared.recv(1 << 16).count(b"HTTP/1.1 200"))
+        return encode_reply("done")
+
+    monkeypatch.setattr("mirabel.box.serving.connection.READ_BYTES", len(REQUEST))
+    handled, reply_counts = [], []
+    with contextlib.closing(LocalPool(handle_request)) as local:
+        shared, *others = [local.connect(b"")[0] for _ in range(31)]
+        shared.sendall(REQUEST * 10)
+        for client in others[-9:]:
+            client.sendall(REQUEST)
+        local.run_loop()
+    assert reply_counts[0] == 10

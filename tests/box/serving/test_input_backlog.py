@@ -6,6 +6,7 @@ import socket
 import time
 from unittest.mock import MagicMock, Mock
 
+import numpy as np
 import pytest
 
 from mirabel.box.serving.acceptor import Acceptor
@@ -20,7 +21,14 @@ from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
-from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
+from tests.support.serving import (
+    SPEC,
+    create_images,
+    create_json_body,
+    encode_inference,
+    encode_request,
+    run_server_process,
+)
 from tests.support.waiting import wait_until
 
 INFERENCE = encode_inference(create_images(1))
@@ -276,3 +284,42 @@ def test_input_of_a_pause_that_follows_a_poll_is_dated_from_before_the_pause(mon
         loop.wait(clock.now_s, False)
         loop.handle_events()
     assert dates_s[2] == 0.0
+
+
+def test_light_task_does_not_wait_behind_the_json_bodies_of_a_surge(tmp_path):
+    body = create_json_body(create_images(40))
+    with run_server_process(tmp_path) as server, select.epoll() as poller:
+        clients = [server.connect() for _ in range(40)]
+        for client in clients:
+            client.send_request(encode_request("/v2"))
+            poller.register(client.socket, select.EPOLLIN | select.EPOLLONESHOT)
+        with server.pause(0):
+            for client in clients:
+                task_name = "hazards" if client is clients[-1] else "crowding"
+                client.socket.sendall(encode_request(f"/v2/models/{task_name}/infer", body))
+        order = []
+        while len(order) < len(clients):
+            order += [descriptor for descriptor, _ in poller.poll()]
+        assert order.index(clients[-1].socket.fileno()) < len(clients) / 2
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_light_route_is_decoded_beside_a_surge_and_both_get_a_limited_time(clock, seed):
+    def start_job(model_name):
+        def check_deadline(now_s):
+            return b"stale" if now_s > arrival_s + 0.045 else None
+
+        arrival_s, steps = clock.now_s, generate_steps(clock, step_count)
+        job = Job(steps, 100_000, check_deadline, model_name=model_name)
+        runner.start_job(job, replies[model_name].append)
+
+    generator, runner = np.random.default_rng(seed), JobRunner(lambda now_s: 1.0, 1 << 25)
+    replies, step_count = {"surge": [], "light": []}, generator.integers(10, 50)
+    for index in range(2000):
+        start_job("light" if index % 200 == 199 else "surge")
+        end_s = clock.now_s + generator.exponential(0.003)
+        while clock.now_s < end_s:
+            clock.now_s = max(clock.now_s, min(runner.run_jobs(), end_s))
+    run_jobs_until(runner, clock, lambda: not runner.job_count)
+    assert replies["light"] == [b"done"] * 10
+    assert replies["surge"].count(b"done") * step_count * 0.0004 < 0.35 * clock.now_s

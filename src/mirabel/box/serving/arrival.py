@@ -79,7 +79,7 @@ class UnreadInput:
     """
 
     def __init__(self, since_s: float) -> None:
-        self.byte_count = 0  # unread, after the last read
+        self.is_deferred = False  # the event loop has the next read in its queue
         self._read_bytes = 0
         self._marks = deque([(0, since_s)])  # the bytes from this offset arrived after this time
 
@@ -87,8 +87,8 @@ class UnreadInput:
         """Return the earliest time at which the next unread byte can have arrived."""
         marks = self._marks
         self._read_bytes += byte_count
-        (self.byte_count,) = struct.unpack("i", fcntl.ioctl(client, termios.FIONREAD, bytes(4)))
-        marks.append((self._read_bytes + self.byte_count, now_s))
+        (unread_bytes,) = struct.unpack("i", fcntl.ioctl(client, termios.FIONREAD, bytes(4)))
+        marks.append((self._read_bytes + unread_bytes, now_s))
         while len(marks) > 1 and marks[1][0] <= self._read_bytes:
             marks.popleft()
         return marks[0][1]

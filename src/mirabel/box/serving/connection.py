@@ -156,7 +156,7 @@ class Connection:
             arrival_s = pool.clock.convert_timestamp(ancillary[0][2], arrival_s, now_s)
             # The mask lacks a FIN that came after the poll, or before the first read.
             is_mask_old = now_s - loop.polled_at_s > MASK_AGE_MAX_S or previous_read_s < 0.0
-            if mask > READY_MASK or is_mask_old:
+            if mask > READY_MASK or is_mask_old or self._unread_input:
                 arrival_s = exclude_fin(self.socket, arrival_s, now_s)
         if self._tls is not None:
             data = self._decrypt_input(self._tls, data)
@@ -177,8 +177,22 @@ class Connection:
         self._arrivals_s = (oldest_arrival_s, arrival_s)
         self._reader.buffer += data
         self._handle_requests(now_s)
+        if not is_drained:
+            self._defer_read()
         is_busy = self._output or self._is_paused or self._is_closing or self._reader.is_incomplete
         self.is_plain = is_drained and len(self.replies) < 2 and not (is_busy or self._tls)
+
+    def _defer_read(self) -> None:
+        """A backlog may hold many requests, so it does not wait for a poll after each read."""
+        is_waiting = self._is_paused or len(self.replies) > _QUEUED_REPLY_COUNT_MAX // 16
+        if (unread := self._unread_input) and not (is_waiting or unread.is_deferred):
+            unread.is_deferred = True
+            self._pool.loop.defer(functools.partial(self._read_backlog, unread))
+
+    def _read_backlog(self, unread: UnreadInput) -> None:
+        unread.is_deferred = False
+        if unread is self._unread_input and not self._is_closing:
+            self.handle_events(select.EPOLLIN)
 
     def _get_oldest_arrival(self, previous_read_s: float) -> float:
         return self._unread_since_s or max(previous_read_s, self._pool.loop.unread_since_s)
@@ -429,6 +443,7 @@ class Connection:
             self._is_paused = False
             self._pool.loop.rearm(self.socket.fileno())
             self._handle_requests(time.monotonic())
+            self._defer_read()
 
     def _count_input_bytes(self) -> int:
         handshake_bytes = self._tls.handshake_bytes if self._tls and not self._is_closing else 0

@@ -16,6 +16,7 @@ _EVENT_COUNT_MAX = 1024
 _BACKLOG_EVENT_COUNT = 32
 # `handle_events` returns after this much work, so that a flood of input cannot delay a batch.
 _TIME_SLICE_S = 0.005
+_CALLBACK_S = 0.0005  # about the duration of a deferred callback
 # A poll that took longer than this has blocked, so no input was waiting before it.
 _BLOCKED_POLL_S = 0.001
 # One that ended this long after its timeout was stalled, so input may have waited throughout.
@@ -93,14 +94,15 @@ class EventLoop:
             self._running_since_s = time.monotonic()
 
     def handle_events(self) -> None:
-        """Handle one time slice of input."""
+        """Handle one time slice of input. Deferred work gets half, and what the events leave."""
         events, handlers = self._events, self._handlers
         slice_end_s = time.monotonic() + _TIME_SLICE_S
-        while self._deferred:
-            self._deferred.popleft()()
-            if time.monotonic() > slice_end_s - _TIME_SLICE_S / 2:
-                break
+        deferred, deferred_s = self._deferred, _TIME_SLICE_S / 2
         while events:
+            if deferred and deferred_s > 0.0:
+                start_s = time.monotonic()
+                self._run_deferred(min(start_s + deferred_s, slice_end_s))
+                deferred_s -= time.monotonic() - start_s
             if not self.take_events(events):
                 descriptor, mask = events.popleft()
                 if handler := handlers.get(descriptor):
@@ -109,6 +111,14 @@ class EventLoop:
                 break
             if self._is_rearmed and not events:  # or each part of a body would wait for a batch
                 self._poll(-math.inf, False)
+        if deferred and (deferred_s > 0.0 or time.monotonic() < slice_end_s - _CALLBACK_S):
+            self._run_deferred(slice_end_s - _CALLBACK_S)
+
+    def _run_deferred(self, until_s: float) -> None:
+        while self._deferred:
+            self._deferred.popleft()()
+            if time.monotonic() > until_s:
+                break
 
     def _poll(self, wake_at_s: float, defers_input: bool, read_delay_s: float = 0.0) -> None:
         before_s, self._is_rearmed, self._was_stopped = time.monotonic(), False, False

@@ -53,7 +53,8 @@ class HttpFrontend:
         inference = InferenceEndpoint(
             model, engine, deadline_s, serving.batch_rows_max, serving.tasks
         )
-        self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
+        priorities = {name: task.priority for name, task in serving.tasks.items()}
+        self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max, priorities)
         label_queue = LabelQueue(config, model, shared_state)
         loop.register(label_queue.wake_descriptor, lambda _: None)  # `run_jobs` follows
         labels = LabelEndpoint(

@@ -133,7 +133,7 @@ class InferenceEndpoint:
         undecoded = (route, connection, decoder, body, arrival_s)
         check_deadline = functools.partial(self._check_arrival, undecoded)
         check_expiry = functools.partial(self._check_decoding, undecoded)
-        return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
+        return Job(steps, len(body), check_deadline, 0.0, check_expiry, route.model_name)
 
     def _select_table(self, route: InferenceRoute) -> TemplateTable:
         is_plain = route.head.keep_alive and route.head.body_bytes is not None
