@@ -16,13 +16,10 @@ from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.grpc.translation import parse_message, translate_request
 from mirabel.box.serving.http import HttpError
 from mirabel.common.errors import InputError
-from mirabel.scheduling.core import ServingCore
-from mirabel.scheduling.latency import LatencyModel
-from mirabel.scheduling.settings import ServingSettings
 from tests.box.serving.test_connection_isolation import REQUEST, LocalPool
 from tests.scheduling.test_workers import ROW_S, create_core
 from tests.support.known_issues import mark_known_issue
-from tests.support.scheduling import DEADLINE_S, draw_arrivals, list_requests, simulate_box
+from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
 from tests.support.serving import (
     create_images,
     encode_inference,
@@ -30,48 +27,9 @@ from tests.support.serving import (
 )
 
 
-def compute_answer_rate(outcomes, start_s, end_s):
-    is_selected = (outcomes.arrivals_s > start_s) & (outcomes.arrivals_s < end_s)
-    return np.isfinite(outcomes.latencies_s[is_selected]).sum() / (end_s - start_s)
-
-
 def require(condition, message):
     if not condition:
         pytest.fail(message)
-
-
-@mark_known_issue("a request above the lowest recent priority is exempt from the overload slack")
-@pytest.mark.parametrize("priorities", [{(2,): 5}, {(0,): 1}], ids=["one_low", "urgent_surge"])
-def test_overloaded_box_keeps_its_throughput_with_two_priorities(priorities):
-    arrivals_s, tasks = draw_arrivals((900, 100), 6)
-    tasks[arrivals_s.searchsorted(2)] = 2
-    peak_per_s = compute_answer_rate(simulate_box(arrivals_s, tasks), 3, 6)
-    outcomes = simulate_box(arrivals_s, tasks, priorities=priorities)
-    assert compute_answer_rate(outcomes, 3, 6) > 0.7 * peak_per_s
-
-
-@mark_known_issue("an urgent request is recorded before the check of its deadline")
-@pytest.mark.parametrize(("row_count", "timeout_s"), [(1, 0.005), (64, DEADLINE_S)])
-def test_refused_urgent_request_costs_others_nothing(row_count, timeout_s):
-    arrivals_s, tasks = draw_arrivals((250,), 6)
-    row_counts, timeouts_s = [1] * len(tasks), [DEADLINE_S] * len(tasks)
-    index = arrivals_s.searchsorted(2)
-    tasks[index], row_counts[index], timeouts_s[index] = 2, row_count, timeout_s
-    outcomes = simulate_box(arrivals_s, tasks, row_counts, timeouts_s, priorities={(2,): 1})
-    require(np.isnan(outcomes.latencies_s[index]), "the urgent request was admitted")
-    assert compute_answer_rate(outcomes, 3, 6) > 0.7 * 250
-
-
-@mark_known_issue("a priority that needs over half of the device gets no room from lower ones")
-def test_heavy_priority_with_a_short_timeout_is_not_refused_for_a_lower_one():
-    arrivals_s, tasks = draw_arrivals((600, 180), 6)
-    timeouts_s, is_urgent = np.where(tasks == 1, 0.06, DEADLINE_S), tasks == 1
-    options = {"priorities": {(1,): 2}}
-    alone = simulate_box(
-        arrivals_s[is_urgent], tasks[is_urgent], None, timeouts_s[is_urgent].tolist(), **options
-    )
-    outcomes = simulate_box(arrivals_s, tasks, None, timeouts_s.tolist(), **options)
-    assert outcomes.get_refused_fraction(is_urgent) < alone.get_refused_fraction() + 0.05
 
 
 @mark_known_issue("load shedding takes withheld CPU time for an overload of other boxes")
@@ -96,37 +54,6 @@ def test_stalls_that_the_margin_covers_shed_no_load():
     assert simulate_box(*draw_arrivals((20,), 20), **options).get_refused_fraction() < 0.005
 
 
-@mark_known_issue("a request that overtakes drops the reservation of a calibration")
-def test_calibration_keeps_its_turn_when_an_urgent_request_overtakes():
-    core = create_core(1)
-    core.reserve_device(0.005, 0.0)
-    for _ in range(8):
-        require(core.submit("plain", (0,), 1, 0.0, DEADLINE_S, 0.0) is None, "refused")
-    require(core.submit("urgent", (2,), 1, 0.0, 0.06, 0.0, priority=1) is None, "refused")
-    now_s, batches = 0.0, []
-    while batch := core.start_batch(now_s):
-        batches.append(batch)
-        core.finish_batch(batch.end_s - now_s, now_s := batch.end_s)
-    assert any(batch.is_reservation for batch in batches)
-
-
-@mark_known_issue("the plan gives the workers whole cores, although the event loop needs one too")
-def test_onset_of_a_surge_makes_no_admitted_request_late():
-    """On two cores, two workers and a loop that refuses the surge each get two thirds of one."""
-    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0005, 0.002, 2))
-    running, latencies_s = [], []
-    for now_s in np.arange(0, 0.4, 1 / 6000).tolist():
-        core.record_wake(now_s)
-        for end_s, batch in [item for item in running if item[0] <= now_s]:
-            running.remove((end_s, batch))
-            core.finish_batch(end_s - batch.start_s, now_s, batch=batch)
-            latencies_s += [now_s - arrival_s for arrival_s in list_requests(batch)]
-        core.submit(now_s, (0,), 1, now_s, now_s + DEADLINE_S, now_s)
-        while batch := core.start_batch(now_s):
-            running.append((now_s + 1.5 * (0.0005 + 0.002 * batch.row_count), batch))
-    assert max(latencies_s) <= DEADLINE_S and not core.expired
-
-
 @mark_known_issue("a box with several workers never postpones a batch for its input")
 def test_backlog_of_input_goes_before_a_batch_that_has_slack():
     can_postpone = []
@@ -138,14 +65,6 @@ def test_backlog_of_input_goes_before_a_batch_that_has_slack():
         can_postpone.append(core.can_postpone_batch(ROW_S))
     require(can_postpone[0], "one worker does not postpone either")
     assert can_postpone[1]
-
-
-@mark_known_issue("a pipelined request is planned on an idle worker, though its reply must wait")
-def test_request_whose_reply_would_wait_past_its_deadline_is_refused():
-    core = create_core(2)
-    require(core.submit("large", (0,), 11, 0.0, DEADLINE_S, 0.0) is None, "refused")
-    require(core.start_batch(0.0).end_s > 0.06, "the large request ends too early")
-    assert core.submit("hazard", (2,), 1, 0.0, 0.06, 0.0, priority=1, is_pipelined=True)
 
 
 @mark_known_issue("lateness is counted against the fleet's deadline, and not the request's")

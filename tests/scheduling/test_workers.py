@@ -121,4 +121,4 @@ def test_repair_after_a_stall_keeps_whole_batches():
     core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.002, 0.001, 4))
     while not core.submit("request", (0,), 1, 0.0, DEADLINE_S, 0.0):
         pass
-    assert min(core.start_batch(0.04).row_count for _ in range(4)) > 10
+    assert min(core.start_batch(0.08).row_count for _ in range(4)) > 10

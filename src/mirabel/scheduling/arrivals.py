@@ -5,7 +5,7 @@ from collections import defaultdict
 
 ALL_TASKS_ROUTE = -1  # every request for more than one task; a single task's route is its index
 
-_RATE_TIME_CONSTANT_S = 0.5
+RATE_TIME_CONSTANT_S = 0.5
 _HEAVY_FRACTION = 0.9  # of the work that the busiest route was admitted
 # One interval in 400 between Poisson arrivals exceeds this multiple of their time-weighted mean.
 _PAUSE_FACTOR = 3.0
@@ -28,7 +28,7 @@ class Arrivals:
         self._arrived_at_s = self._delayed_until_s = -math.inf
 
     def update_rate(self, elapsed_s: float) -> None:
-        decay = math.exp(-elapsed_s / _RATE_TIME_CONSTANT_S)
+        decay = math.exp(-elapsed_s / RATE_TIME_CONSTANT_S)
         self.rows_per_s += (1 - decay) * (self.offered_row_count / elapsed_s - self.rows_per_s)
         decode_fraction = self.offered_decode_s / elapsed_s
         self.decode_fraction += (1 - decay) * (decode_fraction - self.decode_fraction)
@@ -60,7 +60,7 @@ class Arrivals:
             self._arrived_at_s, mean_s = arrival_s, self._mean_interval_s
             if interval_s > self._deadline_s:
                 interval_s = self._deadline_s
-            gain = interval_s / _RATE_TIME_CONSTANT_S if interval_s < _RATE_TIME_CONSTANT_S else 1.0
+            gain = interval_s / RATE_TIME_CONSTANT_S if interval_s < RATE_TIME_CONSTANT_S else 1.0
             if interval_s > _PAUSE_FACTOR * mean_s:
                 if interval_s < self._deadline_s:
                     self._delayed_until_s = arrival_s + interval_s

@@ -17,7 +17,6 @@ for an arrival before `idle_until_s`. `ReplayCore` has shortcuts for that loop.
 """
 
 import copy
-import functools
 import math
 from collections.abc import Callable
 from typing import Generic, Literal
@@ -41,11 +40,21 @@ ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
 # the second, so that batches stay large and other routes find room.
 SLACK_FRACTION, OVERLOAD_SLACK_FRACTION = 0.25, 0.7
+# Until an overload has been measured, busy workers and the event loop may slow each other by an
+# unknown amount. With several workers, every route then leaves this much more.
+_ONSET_SLACK_FRACTION = 0.5
 # Without a replay, delays add up. Every route leaves a guard for up to so many batches in line.
 _GUARDED_BATCH_COUNT = 2
 # Other requests stay on time if decoding takes twice its prediction. The margin covers this much.
 _EXPENSIVE_DECODE_S = 0.02
 _OVERLOAD_UTILIZATION = 0.9
+# Whatever the higher priorities need, a batch may take so many times its overhead, and a request
+# leaves at most this part of its time for their bursts. Both keep the device near its peak rate.
+_BATCH_OVERHEADS_MIN, _BURST_FRACTION_MAX = 4.1, 0.45
+# The expected work of higher priorities counts twice, since a busy device delays them too.
+_HIGHER_WORK_FACTOR = 2.0
+# They need not overtake for the time by which their timeout exceeds this part of a request's.
+_OVERTAKING_FRACTION = 0.75
 # Above this, a second model's overhead takes too much of the time that is left for training.
 _TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
@@ -112,7 +121,7 @@ class ServingCore(Generic[R]):
         self._arrivals = Arrivals(deadline_s)
         self._budget = RefusalBudget(settings)
         self._may_wait = settings.batching == "lazy"
-        self._priorities = Priorities(settings.tasks.values(), deadline_s)
+        self._priorities = Priorities(settings.tasks.values(), deadline_s, self._arrivals)
         self._deadline_s = deadline_s
         self._timeout_min_s = self._default_timeout_s = self._priorities.get_configured_timeout()
         self._has_overhead = _has_overhead(latency)
@@ -126,7 +135,8 @@ class ServingCore(Generic[R]):
         self._early_s = 0.0  # with a target: how long before its deadline a batch should end
         self.utilization = 0.0  # by the offered work, without the overhead of batches
         self._is_overloaded = self._needs_probe = self._is_shedding = False
-        self._overloading_tasks: set[tuple[int, ...]] = set()  # refused since a batch last ended
+        # Those that were refused since a batch last ended, with the priority of that request.
+        self._overloading_tasks: dict[tuple[int, ...], int] = {}
         self._overlapped_at_s = self._updated_at_s = self._short_timeout_at_s = -math.inf
         self._free_at_s = -math.inf  # the predicted or actual end of the batch that frees a worker
         self._offered_at_s = self._planned_at_s = -math.inf  # the last request; the plan's first
@@ -156,34 +166,48 @@ class ServingCore(Generic[R]):
         `camera` selects its model, and defaults to its route. A lower `priority` is more urgent.
         """
         host, arrivals, plan = self.host, self._arrivals, self._plan
-        batches = plan.batches
+        batches, priorities, margin_factor = plan.batches, self._priorities, 1.0
         if now_s - self._read_at_s > host.stall_min_s:
             self._record_stall(max(arrival_s, self._read_at_s), now_s)
         if (time_s := arrival_s if self.is_replaying else now_s) < self._offered_at_s:
             time_s = self._offered_at_s
         self._offered_at_s = time_s
-        arrivals.offered_row_count += row_count
-        work_s = self.latency.row_s * row_count
+        has_timeout = deadline_s != arrival_s + self._deadline_s
+        if has_timeout or decode_s or row_count > 1:
+            timeout_s = deadline_s - arrival_s
+            if has_timeout:  # it meets the same stalls, but affords only this part of the margin
+                margin_factor = math.sqrt(timeout_s / self._deadline_s)
+            duration_s = self.latency.get_shortest_duration(row_count) + decode_s
+            duration_s += margin_factor * host.margin_min_s
+            if duration_s > timeout_s or row_count > plan.batch_rows_max:
+                self._request_probe(time_s)
+                return "deadline"  # no idle device could admit it, so no estimate counts it
+            if has_timeout:
+                self._record_timeout(timeout_s, now_s)
+        route, work_s = get_route(task_indices), self.latency.row_s * row_count
         if decode_s:
             arrivals.offered_decode_s += decode_s
             work_s = self.latency.predict_work(row_count, decode_s)
-        margin_s, margin_factor = host.margin_s, 1.0
+        arrivals.offered_row_count += row_count
+        if has_priorities := priority != DEFAULT_PRIORITY or priorities.is_active:
+            priorities.record_offer(priority, route, work_s, now_s)
+        margin_s = host.margin_s
         if host.is_stopping:
             margin_s = host.compute_margin(deadline_s, now_s, self.is_replaying)
         if self._target_s and (delay_s := arrivals.estimate_client_delay(arrival_s)) > margin_s:
             margin_s = delay_s
-        if deadline_s != arrival_s + self._deadline_s:
-            margin_factor = self._record_timeout(deadline_s - arrival_s, now_s)
         due_s, spare_s = deadline_s - margin_factor * margin_s, 0.0
         if decode_s > _EXPENSIVE_DECODE_S:
             spare_s, decode_s = decode_s, 2 * decode_s
             extra_s = self.latency.predict_work(0, spare_s)
             work_s, due_s = work_s + extra_s, due_s + extra_s
+        if now_s > due_s:
+            return self._refuse_rows("deadline", row_count, work_s, time_s)
 
-        route = get_route(task_indices)
         camera = route if camera is None else camera
         start_s = self._free_at_s if self._free_at_s > time_s else time_s
-        second_pass_s = 0.0
+        second_pass_s = reserve_s = slack_fraction = 0.0
+        has_higher = False
         if is_queued := batches or self._running:
             self._overlapped_at_s = time_s
             if not (self.is_replaying or self._is_parallel) and self.has_backlog():
@@ -191,55 +215,84 @@ class ServingCore(Generic[R]):
             if self.reserves_second_pass and self.stable_cameras:
                 second_pass_s = plan.predict_second_pass(camera, self.stable_cameras)
         batch, finish_s = plan.find_batch(row_count, start_s, work_s, second_pass_s)
+        if waits_for_all := is_pipelined and self._is_parallel:
+            finish_s = max(finish_s, plan.predict_end(start_s))
         entry = Entry(
             request, camera, row_count, decode_s, deadline_s, margin_factor, due_s, is_pipelined
         )
-        entry.spare_s, entry.priority, is_urgent, reserve_s = spare_s, priority, False, 0.0
-        if priority != DEFAULT_PRIORITY or self._priorities.is_active:
-            timeout_s = deadline_s - arrival_s
-            is_urgent = self._priorities.record_request(priority, route, work_s, timeout_s, now_s)
-            if is_urgent:
-                self._limit_batches()
-            if is_queued:
-                reserve_s = self._compute_reserve(priority, finish_s - time_s, due_s - time_s)
-        if now_s > due_s or row_count > plan.batch_rows_max:
-            return self._refuse_rows("deadline", row_count, work_s, time_s)
-        lacks_reserve = is_urgent and finish_s + reserve_s > due_s
-        must_overtake = finish_s > due_s or (lacks_reserve and self._priorities.is_light(priority))
-        # A short timeout has a small margin, so the highest priority does not wait until it is due.
-        goes_first = is_urgent and margin_factor < 1.0 and not reserve_s
-        if must_overtake or goes_first:
-            may_overtake = is_urgent or not (reserve_s or arrivals.is_heavy(route))
-            may_overtake = may_overtake and any(
-                margin_factor < 1.0 or other.decode_s > 2 * _EXPENSIVE_DECODE_S for other in batches
-            )
+        entry.spare_s, entry.priority = spare_s, priority
+
+        # A priority is judged by the load of its own and higher priorities.
+        is_heavy, is_overloaded = arrivals.is_heavy(route), priority >= priorities.overloaded_from
+        is_spared = has_priorities and self._is_overloaded and not is_overloaded
+        if time_s < self._reserved_until_s and is_heavy and not is_spared:
+            return "training"
+        if is_queued:
+            if is_heavy:
+                slack_fraction = OVERLOAD_SLACK_FRACTION if is_overloaded else SLACK_FRACTION
+            if self._is_parallel and not self._is_overloaded:
+                slack_fraction += _ONSET_SLACK_FRACTION
+            if has_priorities and (higher_s := priorities.get_higher_timeout(priority)) < math.inf:
+                if priority > priorities.overloaded_from:
+                    return self._refuse_rows("overload", row_count, work_s, time_s)
+                has_higher = True
+                if batches or len(self._running) == self.latency.worker_count:  # it has to wait
+                    reserve_s = self._compute_reserve(priority, finish_s - time_s, due_s - time_s)
+                    behind_s = higher_s - _OVERTAKING_FRACTION * (deadline_s - arrival_s)
+                    reserve_s = max(0.0, reserve_s - max(0.0, behind_s))
+        # The latest end that leaves `slack_fraction` of the wait as slack.
+        latest_s = (due_s + slack_fraction * (arrival_s + work_s)) / (1 + slack_fraction)
+        slack_s = reserve_s
+        if reserve_s and is_heavy:  # light routes must still find room before heavy ones
+            slack_s += SLACK_FRACTION * (finish_s - arrival_s)
+        if batches and not (self.is_replaying or self.has_backlog()):
+            slack_s = max(slack_s, host.guard_s * min(len(batches), _GUARDED_BATCH_COUNT))
+        if self._is_overloaded and self._has_overhead and is_queued:
+            # The work that the batch lacks to be efficient. It must be able to gain that.
+            lack_s = (_BATCH_OVERHEADS_MIN - 1) * self.latency.overhead_s
+            lack_s -= self.latency.row_s * batch.row_count
+            if is_overloaded:
+                wait_s = finish_s - arrival_s - work_s
+                growth_s = min(lack_s, OVERLOAD_SLACK_FRACTION * wait_s)
+                latest_s = min(latest_s, due_s - growth_s)
+            if has_timeout and reserve_s and lack_s > 0 and batch.entries and len(batches) == 1:
+                slack_s /= 2  # or else higher priorities would run in small batches, alone
+        fits = finish_s + slack_s <= due_s and finish_s <= latest_s
+
+        has_overtaken = False
+        if batches and (has_timeout or not fits) and not waits_for_all:
+            orders: tuple[bool, ...] = ()  # the values of `is_by_priority` to try
+            if has_priorities and priorities.has_lower_requests(priority, time_s):
+                # A short timeout has a small margin, so the highest priority does not wait.
+                goes_first = has_timeout and not has_higher
+                orders = (True, False) if not fits else (True,) * goes_first
+            elif finish_s > due_s and not (has_higher or is_heavy):
+                is_blocked = any(other.decode_s > 2 * _EXPENSIVE_DECODE_S for other in batches)
+                orders = (False,) * (has_timeout or is_blocked)
             cameras = self.stable_cameras if self.reserves_second_pass else ()
-            overtake = functools.partial(plan.try_overtake, entry, start_s, cameras, reserve_s)
-            if may_overtake and ((goes_first and overtake(True)) or (must_overtake and overtake())):
-                self.idle_until_s = -math.inf
-                arrivals.admitted_s[route] += work_s
-                arrivals.admitted_row_count += row_count
-                return None
+            has_overtaken = any(
+                plan.try_overtake(entry, start_s, cameras, reserve_s, is_by_priority, latest_s)
+                for is_by_priority in orders
+            )
+        if not (fits or has_overtaken):
             if finish_s > due_s:
                 return self._refuse_rows("deadline", row_count, work_s, time_s)
-
-        slack_s = 0.0
-        if time_s < self._reserved_until_s:
-            slack_s = math.inf
-        elif is_queued:
-            fraction = OVERLOAD_SLACK_FRACTION if self._is_overloaded else SLACK_FRACTION
-            slack_s = fraction * (finish_s - arrival_s - work_s)
-            if reserve_s:  # light routes must still find room before heavy ones
-                slack_s = max(slack_s, reserve_s + SLACK_FRACTION * (finish_s - arrival_s))
-        is_over_share = finish_s + slack_s > due_s and not is_urgent and arrivals.is_heavy(route)
-        if batches and not (self.is_replaying or is_urgent or self.has_backlog()):
-            reserve_s = max(reserve_s, host.guard_s * min(len(batches), _GUARDED_BATCH_COUNT))
-        if is_over_share or finish_s + reserve_s > due_s:
-            if is_queued and not self._priorities.has_higher_requests(priority, route):
-                self._overloading_tasks.add(task_indices)
+            # Other requests for these tasks may be smaller, have more time or a higher priority.
+            is_typical = is_overloaded or (row_count == 1 and not has_timeout)
+            if is_queued and is_typical and not priorities.has_higher_requests(priority, route):
+                self._overloading_tasks[task_indices] = priority
                 self.unchecked_age_s = -math.inf
             return self._refuse_rows("overload", row_count, work_s, time_s)
 
+        arrivals.admitted_s[route] += work_s
+        arrivals.admitted_row_count += row_count
+        if has_priorities and priorities.record_admission(
+            priority, work_s, deadline_s - arrival_s, now_s
+        ):
+            self._limit_batches()
+        if has_overtaken:
+            self.idle_until_s = -math.inf
+            return None
         if not batches:
             self._planned_at_s = time_s
         # A row that joins a waiting batch advances its start by no more than its own time.
@@ -249,8 +302,6 @@ class ServingCore(Generic[R]):
             idle_until_s = self.idle_until_s - work_s
         self.idle_until_s = idle_until_s if idle_until_s > self._free_at_s else self._free_at_s
         plan.add_entry(entry, batch, due_s, second_pass_s)
-        arrivals.admitted_s[route] += work_s
-        arrivals.admitted_row_count += row_count
         return None
 
     def reserve_device(self, duration_s: float, now_s: float) -> None:
@@ -301,7 +352,11 @@ class ServingCore(Generic[R]):
         if not (is_overloading and self.has_backlog()):
             return None
         self._arrivals.offered_row_count += 1
-        return self._refuse_rows("overload", 1, self.latency.row_s, self._offered_at_s)
+        row_s, now_s = self.latency.row_s, self._offered_at_s
+        if self._priorities.is_active:
+            priority = self._overloading_tasks[task_indices]
+            self._priorities.record_offer(priority, get_route(task_indices), row_s, now_s)
+        return self._refuse_rows("overload", 1, row_s, now_s)
 
     def check_decoding(self, arrival_s: float, now_s: float) -> Refusal | None:
         """Refuse a request that is still being decoded, if a later refusal could be late."""
@@ -501,29 +556,34 @@ class ServingCore(Generic[R]):
         if self.is_lazy and start_s - ready_s > self.latency.overhead_s:
             self._lead_s = _LEAD_FACTOR * (start_s - ready_s)
 
-    def _record_timeout(self, timeout_s: float, now_s: float) -> float:
-        """Return the part of the margin that `timeout_s` affords. It meets the same stalls."""
+    def _record_timeout(self, timeout_s: float, now_s: float) -> None:
         self._timeout_min_s = min(self._timeout_min_s, timeout_s)
         self._short_timeout_at_s, self._idle_read_delay_s = now_s, 0.0
-        return math.sqrt(timeout_s / self._deadline_s)
 
     def _limit_batches(self) -> None:
         """No batch is preempted, so one may take only half of the time of an urgent request.
 
         Small batches cost a CPU little, and its speed varies, so it gets a quarter.
         """
+        latency = self.latency
         if (timeout_s := self._priorities.get_urgent_timeout()) < math.inf:
             timeout_s -= math.sqrt(timeout_s / self._deadline_s) * self.host.margin_s
-        rounded_s = timeout_s / 4 - self.latency.row_s / 2  # the row that fills it exceeds this
-        self._plan.limit_duration(timeout_s / 2 if self._has_overhead else rounded_s)
+        rounded_s = timeout_s / 4 - latency.row_s / 2  # the row that fills it exceeds this
+        duration_min_s = _BATCH_OVERHEADS_MIN * latency.overhead_s
+        duration_s = timeout_s / 2 if self._has_overhead else rounded_s
+        self._plan.limit_duration(max(duration_s, duration_min_s))
         self._waiting_row_count_max = 0
 
     def _compute_reserve(self, priority: int, wait_s: float, wait_max_s: float) -> float:
         """Return the slack that a request must leave for those that may overtake it."""
         window_s, latency = max(0.0, min(2 * wait_s, wait_max_s)), self.latency
-        count, work_s = self._priorities.predict_higher_work(priority, window_s, latency.row_s)
-        work_s += min(count, len(self._plan.batches) + 1) * latency.overhead_s
-        return work_s / latency.worker_count
+        count, mean_s, burst_s = self._priorities.predict_higher_work(
+            priority, window_s, latency.row_s
+        )
+        burst_s += min(count, len(self._plan.batches) + 1) * latency.overhead_s
+        burst_max_s = _BURST_FRACTION_MAX * wait_max_s
+        mean_s *= _HIGHER_WORK_FACTOR / latency.worker_count
+        return mean_s + min(burst_s / latency.worker_count, burst_max_s)
 
     def _record_stall(self, start_s: float, now_s: float, is_queued: bool = False) -> None:
         if now_s - start_s > self.host.stall_min_s:
@@ -571,8 +631,7 @@ class ServingCore(Generic[R]):
         if now_s < self._reserved_until_s:
             return "training"
         if not (self._plan.batches or self._running or now_s < self._free_at_s):
-            # Without batches there are no measurements, so a pessimistic estimate would persist.
-            self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
+            self._request_probe(now_s)
         elif self._lead_s > 0:
             budget.debt_row_count += row_count * min(1.0, self._lead_s / work_s)
             self._lead_s -= work_s
@@ -584,6 +643,11 @@ class ServingCore(Generic[R]):
             self._reserved_until_s = drained_s + self._deadline_s
             budget.debt_row_count = self._deadline_s * self._arrivals.compute_service_rate()
         return reason
+
+    def _request_probe(self, now_s: float) -> None:
+        """Without batches there are no measurements, so a pessimistic estimate would persist."""
+        if not (self._plan.batches or self._running):
+            self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
 
     def _update_estimates(self, now_s: float) -> None:
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
@@ -597,8 +661,10 @@ class ServingCore(Generic[R]):
         self._is_overloaded = self.utilization > _OVERLOAD_UTILIZATION
         self._early_s = max(self._deadline_s - self._target_s, arrivals.get_hidden_pause())
         self._timeout_min_s += _TIMEOUT_GAIN * (self._default_timeout_s - self._timeout_min_s)
+        self._priorities.overloaded_from = DEFAULT_PRIORITY if self._is_overloaded else math.inf
         if self._priorities.is_active:
-            self._priorities.update_levels(elapsed_s, now_s)
+            overload_factor = self.utilization / _OVERLOAD_UTILIZATION
+            self._priorities.update_levels(elapsed_s, now_s, overload_factor)
             self._limit_batches()
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         is_busy = (

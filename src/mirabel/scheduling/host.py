@@ -40,7 +40,7 @@ class HostModel:
 
         Timing stops costs CPU time, so with `is_shared` that needs long stops that have recurred.
         """
-        self.margin_s = self._margin_min_s = min(margin_min_s, deadline_s / 3)
+        self.margin_s = self.margin_min_s = min(margin_min_s, deadline_s / 3)
         self.guard_s = _GUARD_FRACTION * deadline_s
         # Shorter delays cannot raise the margin, so callers need not record them.
         self.stall_min_s = max(self.guard_s, self.margin_s - self.guard_s)
@@ -92,19 +92,19 @@ class HostModel:
         self.has_recent_stop = bool(stalls) and not self._was_queued
         recurred = [stall for stall in stalls if stall.previous_end_s > -math.inf]
         if not stalls or (self._is_shared and (self._was_queued or not recurred)):
-            self.margin_s, self.is_contended, self.is_stopping = self._margin_min_s, False, False
+            self.margin_s, self.is_contended, self.is_stopping = self.margin_min_s, False, False
             return
         stall_s = max(stall.end_s - stall.start_s for stall in stalls)
         margin_s = stall_s * (_QUEUE_TAIL_FACTOR if self._was_queued else 1.0) + self.guard_s
         margin_max_s = deadline_s - row_duration_s - self.guard_s
         margin_s = min(margin_s, margin_max_s, _MARGIN_FRACTION_MAX * deadline_s)
-        self.margin_s = max(margin_s, self._margin_min_s)
+        self.margin_s = max(margin_s, self.margin_min_s)
         self._period_s, self._running_until_s = deadline_s, -math.inf
         self._jitter_s = 0.0
         if len(recurred) > 1:
             period_s = statistics.median_low(item.end_s - item.previous_end_s for item in recurred)
             if period_s - stall_s > _SPARSE_GAP_FRACTION * deadline_s:
-                jitter_s = min(self._margin_min_s - self.guard_s, margin_max_s - self.margin_s)
+                jitter_s = min(self.margin_min_s - self.guard_s, margin_max_s - self.margin_s)
                 self._jitter_s = max(0.0, jitter_s)
             # A burst of stalls that has ended is not periodic.
             period_min_s = max(self.margin_s + row_duration_s, now_s - stalls[-1].end_s)
@@ -124,7 +124,7 @@ class HostModel:
         stalled_s = period_count * self.margin_s + min(remainder_s, self.margin_s)
         # A replayed device works through stalls, so only one of them can delay a reply.
         margin_s = min(stalled_s, self.margin_s) if is_replaying else stalled_s
-        return max(margin_s + self._jitter_s, self._margin_min_s)
+        return max(margin_s + self._jitter_s, self.margin_min_s)
 
     def _read_queue_wait(self, start_s: float, now_s: float) -> float:
         """Return the run-queue time since the last reading before `start_s`."""

@@ -53,6 +53,11 @@ class ParallelPlan(Plan[R]):
             return self.batches[-1], finish_s + work_s + joining_s
         return Batch([]), free_times_s[0] + self._latency.overhead_s + work_s
 
+    def predict_end(self, start_s: float) -> float:
+        free_times_s = self._list_free_times(start_s)
+        ends_s = [self._assign_batch(batch, free_times_s) for batch in self.batches]
+        return max([start_s, *ends_s, *(batch.end_s for batch in self._running)])
+
     def compute_slack(self, start_s: float) -> float:
         free_times_s = self._list_free_times(start_s)
         slacks_s = [batch.due_s - self._assign_batch(batch, free_times_s) for batch in self.batches]

@@ -112,12 +112,14 @@ class Plan(Generic[R]):
         cameras: tuple[int, ...],
         reserve_s: float,
         is_by_priority: bool = False,
+        latest_s: float = math.inf,
     ) -> bool:
         """Divide the queue again with `new`, earliest due time first, if all stay on time.
 
         With `is_by_priority`, due times order only the entries of one priority.
-        The last entry must keep `reserve_s` of slack, for priorities above that of `new`.
-        A second pass is reserved for `cameras`. Like a repair, this drops a reservation.
+        `new` must end by `latest_s`, and the last entry must keep `reserve_s` of slack, for
+        priorities above that of `new`. A second pass is reserved for `cameras`. A reservation
+        follows `new` and the entries that preceded it.
         """
         previous = self.batches.copy()
         queue = [entry for batch in previous for entry in batch.entries]
@@ -130,16 +132,32 @@ class Plan(Generic[R]):
                 priority_max, limit_s = items[-1][0]
         items.reverse()
         items.sort(key=lambda item: item[0])  # stable, so that ties keep their order
+        preceding, reservation = {id(new)}, None
+        if any(batch.is_reservation for batch in previous):
+            for reservation in previous:
+                if reservation.is_reservation:
+                    break
+                preceding.update(map(id, reservation.entries))
         self.batches.clear()
         for (_, due_s), entry in items:
             pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
             work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
             batch, finish_s = self.find_batch(entry.row_count, start_s, work_s, pass_s)
-            if finish_s + (reserve_s if entry is items[-1][1] else 0.0) > due_s:
+            slack_s = reserve_s if entry is items[-1][1] else 0.0
+            if finish_s + slack_s > due_s or (entry is new and finish_s > latest_s):
                 self.batches[:] = previous
                 return False
             self.add_entry(entry, batch, due_s, pass_s)
+            preceding.discard(id(entry))
+            if reservation and not preceding:
+                self.batches.append(reservation)
+                reservation = None
         return True
+
+    def predict_end(self, start_s: float) -> float:
+        """Return when every batch will have ended."""
+        durations = [self._latency.predict_duration(x.row_count, x.decode_s) for x in self.batches]
+        return start_s + sum(durations)
 
     def compute_room(self, batch: Batch[R], row_count: int) -> float:
         """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
