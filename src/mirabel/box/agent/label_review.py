@@ -68,7 +68,7 @@ class LabelReviewer:
             if not (is_exact or rows.all()):
                 model, is_exact = self._read_architecture(job.base), True
                 rows = model.can_train(examples.labels, examples.task_indices)
-            yield examples.select_rows(rows), positions[rows]
+            yield examples.remove_rows(~rows), positions[rows]
 
     def _read_architecture(self, file: ModelFile) -> Model:
         context = self._context

@@ -5,7 +5,6 @@ only be a segment's last. Every append is fsynced.
 """
 
 import contextlib
-import dataclasses
 import errno
 import functools
 import math
@@ -39,6 +38,7 @@ from mirabel.box.storage.label_segments import (
     unpack_position,
 )
 from mirabel.common.files import open_replacement, remove_obsolete_file, sync_directory
+from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.detections import join_wide_labels, split_wide_labels
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.position_ranges import (
@@ -59,13 +59,16 @@ _COMPACTED_FRACTION_MAX = 0.75  # of a segment's size
 
 # The newest segments stay before older ones with unused labels: they detect repeated labels.
 _RECENT_SEGMENT_COUNT = 2
-_MERGED_BYTES_MAX = 4 << 20
+_MERGED_BYTES_MAX, _MERGED_RECORD_COUNT_MAX = 4 << 20, 256
+_LAYOUT_COUNT_MAX = 256
 _MERGED_SPAN_MAX_S = 2.5
 _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _INPUT_DATATYPES = {"uint8": "U8", "float32": "F32"}
 
 # A row's task index, label, version, whether its answer was wrong, and its variant.
 RowFields = tuple[int, int, int, bool, int]
+# By a record's header: the name, the shape, the type and the offset of each tensor.
+_layouts: dict[bytes, list[tuple[str, tuple[int, ...], np.dtype[Any], int]]] = {}
 
 
 class LabelRecord(NamedTuple):
@@ -374,15 +377,21 @@ class LabelLogReader:
         self._read_ranges.append((start, stop))
 
 
-def merge_records(records: Iterable[LabelRecord]) -> Iterator[LabelRecord]:
-    """Join neighbours, without their keys. Training has a fixed cost per record."""
+def merge_records(
+    records: Iterable[LabelRecord], needs_times: bool = True
+) -> Iterator[LabelRecord]:
+    """Join neighbours, without their keys. Training and reviews have a fixed cost per record.
+
+    Unless `needs_times`, records are joined however far apart their `wall_time_s` are.
+    """
     group: list[LabelRecord] = []
-    byte_count = 0
+    byte_count, span_max_s = 0, _MERGED_SPAN_MAX_S if needs_times else math.inf
     for record in records:
         byte_count += record.examples.inputs.nbytes
         if group and (
-            abs(record.wall_time_s - group[0].wall_time_s) > _MERGED_SPAN_MAX_S
+            abs(record.wall_time_s - group[0].wall_time_s) > span_max_s
             or byte_count > _MERGED_BYTES_MAX
+            or len(group) == _MERGED_RECORD_COUNT_MAX
         ):
             yield _join_records(group)
             group, byte_count = [], record.examples.inputs.nbytes
@@ -392,11 +401,8 @@ def merge_records(records: Iterable[LabelRecord]) -> Iterator[LabelRecord]:
 
 
 def _join_records(records: Sequence[LabelRecord]) -> LabelRecord:
-    columns = (
-        np.concatenate([getattr(record.examples, field.name) for record in records])
-        for field in dataclasses.fields(Examples)
-    )
-    return LabelRecord(records[-1].wall_time_s, Examples(*columns))
+    columns = zip(*[record.examples.list_columns() for record in records], strict=True)
+    return LabelRecord(records[-1].wall_time_s, Examples(*map(np.concatenate, columns)))
 
 
 def _encode_record(record: LabelRecord) -> bytes:
@@ -458,10 +464,24 @@ def _describe_record(
     return struct.pack("<Q", len(text)) + text, struct.Struct(codes).pack
 
 
+def _load_arrays(body: bytes) -> dict[str, Array]:
+    """As `safetensors.numpy.load`, but return read-only views, and parse each header only once."""
+    data_offset = 8 + int.from_bytes(body[:8], "little")
+    if (layout := _layouts.get(text := body[8:data_offset])) is None:
+        if len(_layouts) == _LAYOUT_COUNT_MAX:
+            _layouts.clear()
+        tensors = msgspec.json.decode(text)
+        layout = _layouts[text] = [
+            (name, array.shape, array.dtype, data_offset + tensors[name]["data_offsets"][0])
+            for name, array in safetensors.numpy.load(body).items()
+        ]
+    return {name: np.ndarray(shape, dtype, body, offset) for name, shape, dtype, offset in layout}
+
+
 def _decode_record(body: bytes, position: int = 0) -> LabelRecord | None:
     """Return `None` for a format that is newer than this program."""
-    arrays = safetensors.numpy.load(body)
-    format_version = arrays.pop("format", [1])[0]
+    arrays = _load_arrays(body)
+    format_version = arrays.pop("format").item() if "format" in arrays else 1
     if format_version > FORMAT_VERSION:
         return None
     if format_version == 1:
@@ -471,6 +491,6 @@ def _decode_record(body: bytes, position: int = 0) -> LabelRecord | None:
         labels = join_wide_labels(arrays["labels"].tolist(), wide.tobytes())
         arrays["labels"] = np.array(labels, object)
     round_number = int(arrays.pop("round")[0]) if "round" in arrays else None
-    wall_time_s = arrays.pop("wall_time_s")[0]
-    keys = arrays.pop("keys", np.empty(0, np.uint64)).tolist()
+    wall_time_s = arrays.pop("wall_time_s").item()
+    keys = arrays.pop("keys").tolist() if "keys" in arrays else []
     return LabelRecord(float(wall_time_s), Examples(**arrays), keys, round_number, position)

@@ -53,6 +53,8 @@ class TaskHistory(Message, frozen=True):
 
     def mask_labels(self, examples: Examples, version: int) -> Examples:
         """Put `NO_LABEL` in the rows whose task or class has another meaning in `version`."""
+        if not self.changes:
+            return examples
         is_omitted = np.zeros(len(examples), np.bool)
         for change in self.changes:
             is_omitted |= (

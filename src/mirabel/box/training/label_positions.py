@@ -14,20 +14,20 @@ from mirabel.learning.training.position_ranges import Ranges, find_in_ranges
 
 
 def read_labels(
-    records: Iterable[LabelRecord], history: TaskHistory, version: int
+    records: Iterable[LabelRecord], history: TaskHistory, version: int, needs_times: bool = True
 ) -> Iterator[tuple[LabelRecord, Array]]:
     """Yield the labels of `records`, masked for `version`, and their positions."""
     positions: list[int] = []
 
-    def mask_records() -> Iterator[LabelRecord]:
+    def list_positions() -> Iterator[LabelRecord]:
         for record in records:
             stop = record.position + 1
             positions.extend(range(stop - len(record.examples), stop))
-            yield record._replace(examples=history.mask_labels(record.examples, version))
+            yield record
 
-    for record in merge_records(mask_records()):
-        row_count = len(record.examples)
-        yield record, np.array(positions[:row_count], np.int64)
+    for record in merge_records(list_positions(), needs_times):
+        row_count, examples = len(record.examples), history.mask_labels(record.examples, version)
+        yield record._replace(examples=examples), np.array(positions[:row_count], np.int64)
         del positions[:row_count]
 
 
@@ -37,7 +37,7 @@ def read_labels_again(
     """As `read_labels`, from the start of the segment that has `first_position`."""
     reader = LabelLogReader(data_dir, unpack_position(first_position).segment_number)
     history = read_task_history(data_dir)
-    for record, positions in read_labels(reader.read_records(end), history, version):
+    for record, positions in read_labels(reader.read_records(end), history, version, False):
         if not (is_omitted := find_in_ranges(omitted, positions)).any():
             yield record.examples, positions
         elif not is_omitted.all():

@@ -1,6 +1,6 @@
 """Labelled examples, as a box collects them and as a dataset file holds them."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
@@ -23,8 +23,15 @@ class Examples:
     def __len__(self) -> int:
         return len(self.labels)
 
+    def list_columns(self) -> list[Array]:
+        return [getattr(self, name) for name in self.__match_args__]
+
     def select_rows(self, rows: Array | slice) -> Self:
-        return type(self)(*(getattr(self, field.name)[rows] for field in fields(self)))
+        return type(self)(*[column[rows] for column in self.list_columns()])
+
+    def remove_rows(self, is_removed: Array) -> Self:
+        """Return `self`, and no copy, if `is_removed` marks no row."""
+        return self.select_rows(~is_removed) if np.count_nonzero(is_removed) else self
 
 
 @dataclass(frozen=True, slots=True)

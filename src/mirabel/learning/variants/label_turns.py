@@ -118,13 +118,16 @@ def find_waiting_labels(
     """
     parts = []
     for examples, positions in log:
-        rows = used.find_unused(positions)
-        examples, positions = examples.select_rows(rows), positions[rows]
+        if not (rows := used.find_unused(positions)).any():
+            continue
+        examples, positions = examples.remove_rows(~rows), positions[rows]
         is_own = (positions > used.position) | np.isin(examples.variants, focus.earlier_variants)
         is_own &= positions > idle_position
         is_own &= ~np.isin(examples.task_indices, focus.clean_task_indices * trains_scales)
-        is_own &= focus.label_filter.select_rows(examples, focus.is_late)
-        if examples := examples.select_rows(~is_own):
+        is_own[is_own] = focus.label_filter.select_rows(
+            examples.remove_rows(~is_own), focus.is_late
+        )
+        if examples := examples.remove_rows(is_own):
             statistics = describe_frames(examples.inputs).statistics
             outcomes = (positions[~is_own], examples.variants, examples.is_wrong)
             parts.append((*outcomes, statistics, examples.task_indices))
