@@ -45,7 +45,6 @@ LABEL_ID_WARNING_S = 86_400
 _DROP_CAUSES: tuple[DropCause, ...] = get_args(DropCause)
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
-_DEVICE_FORMAT = struct.Struct("dddd")
 _VARIANT_BITS = 8
 _VERSION_FORMAT = struct.Struct("qq16s")  # version, variant and a mask of cameras; two paths follow
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
@@ -195,6 +194,15 @@ class SharedState:
             _VERSION_FORMAT.pack(0, 0, b"") + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
         )
 
+        # What each wake-up of the server touches shares a page, since every cold page costs a
+        # walk of the page tables.
+        words, word_count = memoryview(mmap.mmap(-1, mmap.PAGESIZE)), 0
+
+        def allocate_words(count: int) -> "memoryview[int]":
+            nonlocal word_count
+            word_count += count
+            return words[8 * (word_count - count) : 8 * word_count]
+
         # The supervisor writes these.
         self.follows_hang = False  # this state replaces that of a server that hung
         self.is_server_hung = _allocate_counters(1)  # 1 while the server misses its probes
@@ -203,7 +211,7 @@ class SharedState:
         self._repair_count = _allocate_counters(1)
         self._withdrawn_model = _allocate_counters(1)  # a version and a variant, or 0
         self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
-        self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
+        self.has_drift = allocate_words(1).cast("q")  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
         # By task: the stable model's without a drift, or 0 until the task has had a label.
         self.normal_error_rates = _allocate_counters(TASK_COUNT_MAX).cast("B").cast("d")
@@ -217,14 +225,14 @@ class SharedState:
         self.trainer_read_failure_count = _allocate_counters(1)  # of model and base files
         self._training_us = _allocate_counters(1)
         self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
-        self.heads_write_count = _allocate_counters(1)
+        self.heads_write_count = allocate_words(1).cast("q")
 
         # The server writes everything below.
-        self.offered = _allocate_counters(TASK_COUNT_MAX)
-        self.refused = _allocate_counters(TASK_COUNT_MAX)
+        self.offered = allocate_words(TASK_COUNT_MAX).cast("q")
+        self.refused = allocate_words(TASK_COUNT_MAX).cast("q")
         self.labelled = _allocate_counters(TASK_COUNT_MAX)
         self.wrong = _allocate_counters(TASK_COUNT_MAX)
-        self.backlog = _allocate_counters(TASK_COUNT_MAX)  # not cumulative
+        self.backlog = allocate_words(TASK_COUNT_MAX).cast("q")  # not cumulative
         self.live_counters = LiveCounters()
         self.late_count = _allocate_counters(1)  # requests whose reply came after the deadline
         self._label_id_warning_end_s = _allocate_counters(1)
@@ -237,7 +245,9 @@ class SharedState:
         self._swaps = _Record(
             _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
         )
-        self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
+        # The serving time, an `IdleAccount`, and their sum as a checksum.
+        self._device = allocate_words(5).cast("d")
+        self._last_device_values = [0.0] * 4
         self._label_log_end = _Record(_POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
         self._examples = _ExampleRing(model)
         self.example_bytes = self._examples.record_bytes  # that `read_examples` counts for a row
@@ -342,7 +352,7 @@ class SharedState:
 
     def get_serving_s(self) -> float:
         """Return the device time that batches have taken since boot."""
-        return float(_DEVICE_FORMAT.unpack(self._device.read())[0])
+        return self._read_device()[0]
 
     def get_training_s(self) -> float:
         """Return the device time that training has taken since boot."""
@@ -358,7 +368,16 @@ class SharedState:
 
     def get_idle_account(self) -> IdleAccount:
         """Return the metered device's idle units, as a function of time until its next batch."""
-        return IdleAccount(*_DEVICE_FORMAT.unpack(self._device.read())[1:])
+        return IdleAccount(*self._read_device()[1:])
+
+    def _read_device(self) -> list[float]:
+        """A read that overlaps `publish_device` returns earlier values."""
+        for _ in range(_READ_ATTEMPT_COUNT):
+            *values, checksum = self._device
+            if values[0] + values[1] + values[2] + values[3] == checksum:
+                self._last_device_values = values
+                break
+        return self._last_device_values
 
     def read_demand(self, sequence: int) -> DemandReport:
         # The server counts `offered` before `refused` and `labelled` before `wrong`. Reading in
@@ -450,8 +469,10 @@ class SharedState:
         self._swaps.write(swaps[-SWAP_COUNT_MAX * _SWAP_FORMAT.size :])
         self._serving_model[0], self._serving_model[1] = version, variant
 
-    def publish_device(self, serving_s: float, idle_account: IdleAccount) -> None:
-        self._device.write(_DEVICE_FORMAT.pack(serving_s, *idle_account))
+    def publish_device(self, serving_s: float, idle_account: tuple[float, float, float]) -> None:
+        device, (units, idle_from_s, units_per_s) = self._device, idle_account
+        device[0], device[1], device[2] = serving_s, units, idle_from_s
+        device[3], device[4] = units_per_s, serving_s + units + idle_from_s + units_per_s
 
     def can_record_labels(self, row_count: int) -> bool:
         return self._examples.has_capacity(row_count)

@@ -31,35 +31,38 @@ class Meter:
         serving_share: float | None = None,
         now_s: float = 0.0,
     ) -> None:
-        self._costs = costs
+        self._overhead_units, self._row_units = costs.batch_overhead_units, costs.inference_units
         self._serving_share = serving_share
         self.busy_s = 0.0  # cumulative device time of all started batches
-        self.idle_account = IdleAccount(0.0, now_s, 0.0)
+        self.idle_fields = (0.0, now_s, 0.0)  # a plain tuple is cheaper to replace for each batch
         self.set_budget(budget_units_per_s, now_s)
+
+    @property
+    def idle_account(self) -> IdleAccount:
+        return IdleAccount(*self.idle_fields)
 
     def set_budget(self, budget_units_per_s: float, now_s: float) -> None:
         """Change the speed from `now_s` on. A running batch keeps its completion time."""
         share = self._serving_share
         self._serving_units_per_s = budget_units_per_s * (1.0 if share is None else share)
-        self.idle_account = IdleAccount(
+        self.idle_fields = (
             self.get_idle_units(now_s),
             max(now_s, self.idle_account.idle_from_s),
             budget_units_per_s * (1.0 if share is None else 1.0 - share),
         )
 
     def get_batch_duration(self, row_count: int) -> float:
-        units = self._costs.batch_overhead_units + self._costs.inference_units * row_count
-        return units / self._serving_units_per_s
+        return (self._overhead_units + self._row_units * row_count) / self._serving_units_per_s
 
     def start_batch(self, row_count: int, now_s: float) -> float:
         """Occupy the device, which must be free, and return the batch's completion time."""
         duration_s = self.get_batch_duration(row_count)
         if self._serving_share is None:
             self.busy_s += duration_s
-            account = self.idle_account
-            self.idle_account = IdleAccount(
-                account.get_units(now_s), now_s + duration_s, account.units_per_s
-            )
+            units, idle_from_s, units_per_s = self.idle_fields
+            if now_s > idle_from_s:
+                units += (now_s - idle_from_s) * units_per_s
+            self.idle_fields = (units, now_s + duration_s, units_per_s)
         else:
             self.busy_s += duration_s * self._serving_share
         return now_s + duration_s

@@ -136,7 +136,7 @@ class Device:
             self._budget_factor = factor
             meter.set_budget(self._budget_units_per_s * factor, now_s)
         duration_s = meter.start_batch(row_count, now_s) - now_s
-        self._shared_state.publish_device(meter.busy_s, meter.idle_account)
+        self._shared_state.publish_device(meter.busy_s, meter.idle_fields)
         return duration_s
 
     def _compute_batch(
