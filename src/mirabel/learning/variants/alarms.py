@@ -1,6 +1,5 @@
 """A box's drift alarms: one detector for each task, on the model that answers that task."""
 
-import math
 from collections import defaultdict
 from collections.abc import Collection
 from functools import partial
@@ -8,7 +7,6 @@ from functools import partial
 import numpy as np
 
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
-from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.scheduling.detection import RATIO_MIN, ErrorDetector
 
@@ -84,9 +82,8 @@ class TaskAlarms:
 
         It answers `divided` too, except in a request for several tasks.
         """
-        detectors, examples = self.detectors, examples.select_rows(~_find_repeats(examples))
-        columns = (examples.task_indices, examples.is_wrong, examples.versions, examples.variants)
-        for task, is_wrong, version, variant in np.column_stack(columns).tolist():
+        detectors = self.detectors
+        for task, is_wrong, version, variant in _list_outcomes(examples):
             # A label may arrive long after its answer, which another model may have given.
             is_stable = task in stable or (task in divided and variant == STABLE)
             expected = STABLE if is_stable else self._served.variant
@@ -111,9 +108,7 @@ class TaskAlarms:
 
     def observe_camera_labels(self, camera: int, examples: Examples, now_s: float) -> None:
         """`examples` are of `camera`, and its present model has answered them."""
-        examples = examples.select_rows(~_find_repeats(examples))
-        columns = (examples.task_indices, examples.is_wrong, examples.versions, examples.variants)
-        for task, is_wrong, version, variant in np.column_stack(columns).tolist():
+        for task, is_wrong, version, variant in _list_outcomes(examples):
             if version < self._command_version or task >= len(self.detectors):
                 continue
             rate = self.predict_stable_error([task])
@@ -140,23 +135,39 @@ class TaskAlarms:
         return 1 - _get_rate(self._gate_rates, task, 0)
 
 
-def _find_repeats(examples: Examples) -> Array:
-    """Mark each row that has the label and nearly the input of its task's previous row.
+def _list_outcomes(examples: Examples) -> list[tuple[int, bool, int, int]]:
+    """Return the task, `is_wrong`, the version and the variant of each row that is no repeat."""
+    columns = (examples.task_indices, examples.is_wrong, examples.versions, examples.variants)
+    repeats, rows = _find_repeats(examples), zip(*[x.tolist() for x in columns], strict=True)
+    return [row for index, row in enumerate(rows) if index not in repeats]
+
+
+def _find_repeats(examples: Examples) -> set[int]:
+    """Return each row that has the label and nearly the input of its task's previous row.
 
     Consecutive frames of a video are right or wrong together, so they are one piece of evidence.
     """
-    order = examples.task_indices.argsort(kind="stable")
-    size = math.prod(examples.inputs.shape[1:])
-    step = size // _SAMPLE_VALUE_COUNT | 1
-    samples = examples.inputs.reshape(-1, size)[order, ::step].astype(np.float32)
+    labels, rows, previous_rows = examples.labels.tolist(), [], []
+    last_rows: dict[int, int] = {}  # by task
+    for row, task in enumerate(examples.task_indices.tolist()):
+        if task in last_rows and labels[last_rows[task]] == labels[row]:
+            rows.append(row)
+            previous_rows.append(last_rows[task])
+        last_rows[task] = row
+    if not (count := len(rows)):
+        return set()
+    inputs = examples.inputs.reshape(len(labels), -1)
+    step = inputs.shape[1] // _SAMPLE_VALUE_COUNT | 1
+    samples = inputs[rows + previous_rows, ::step].astype(np.float32)
     with np.errstate(all="ignore"):
-        differences = np.diff(samples, axis=0).std(axis=1)
-        is_similar = differences < _REPEAT_DIFFERENCE_MAX * samples[1:].std(axis=1)
-    for column in (examples.task_indices, examples.labels):
-        is_similar &= np.diff(column[order]) == 0
-    is_repeat = np.zeros(len(order), np.bool_)
-    is_repeat[order[1:]] = is_similar
-    return is_repeat
+        samples[count:] -= samples[:count]
+        samples -= np.add.reduce(samples, 1, keepdims=True) / samples.shape[1]
+        squares = np.vecdot(samples, samples).tolist()
+    return {
+        row
+        for row, contrast, difference in zip(rows, squares, squares[count:], strict=False)
+        if difference < _REPEAT_DIFFERENCE_MAX**2 * contrast
+    }
 
 
 def _get_rate(rates: tuple[float | None, ...], task: int, default: float) -> float:

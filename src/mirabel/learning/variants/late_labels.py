@@ -136,8 +136,8 @@ class LateLabels:
     ) -> Array:
         """Mark the late rows. `present` has the cameras' positions, and `known` the variants'."""
         is_late = find_late_rows(locate_rows(space, rows), present, known)
-        self.count_labels(int(is_late.sum()), len(is_late), now_s)
-        if is_late.any() and self._late_count >= _START_FRACTION * self._label_count:
+        self.count_labels(late_count := int(np.count_nonzero(is_late)), len(is_late), now_s)
+        if late_count and self._late_count >= _START_FRACTION * self._label_count:
             rows, self._changed_at_s = _select_rows(rows, is_late), now_s
             self._rows, self._new_rows = (
                 _select_rows(_join_rows([earlier, rows]), slice(-_ROW_COUNT_MAX, None))
@@ -158,7 +158,9 @@ class LateLabels:
         known = [np.zeros(len(space.mean)), *known]
         known += map(space.locate_statistics, self.other_conditions)
         positions = locate_rows(space, rows)
-        is_near = np.logical_or.reduce([find_near_rows(positions, item) for item in known])
+        is_near = find_near_rows(positions, np.array(known)[:, None]).any(axis=0)
+        if not np.count_nonzero(is_late | ~is_near):
+            return
         for drift in group_rows(space, _select_rows(rows, is_late | ~is_near)):
             if drift.find_variant(space, dict(enumerate(known))) == STABLE:
                 self.other_conditions.append(drift.statistics)
@@ -226,7 +228,8 @@ def _select_rows(rows: LabelRows, selection: Array | slice) -> LabelRows:
 
 
 def locate_rows(space: SignatureSpace, rows: LabelRows) -> Array:
-    positions: Array = np.nan_to_num(space.locate_statistics(rows.statistics), posinf=0, neginf=0)
+    positions = space.locate_statistics(rows.statistics)
+    positions[~np.isfinite(positions)] = 0
     return positions
 
 
@@ -269,18 +272,23 @@ def group_rows(space: SignatureSpace, rows: LabelRows) -> list[LateDrift]:
 
 
 def find_late_rows(positions: Array, present: Sequence[Array], known: Sequence[Array]) -> Array:
-    offsets = positions[:, None] - np.array([np.zeros(positions.shape[1]), *present])
-    residuals = offsets[np.arange(len(offsets)), np.square(offsets).sum(axis=2).argmin(axis=1)]
-    squares = np.square(residuals).sum(axis=1)
+    count = 1 + len(present)
+    centers = np.array([np.zeros(positions.shape[1]), *present, *known])
+    offsets = positions[:, None] - centers
+    all_squares = np.vecdot(offsets, offsets)
+    nearest = np.arange(len(positions)), all_squares[:, :count].argmin(axis=1)
+    squares = all_squares[nearest]
     # A strong drift also spreads its frames more widely.
-    limits = np.maximum(SCENE_DISTANCE**2, np.square(positions - residuals).sum(axis=1))
-    is_late: Array = squares > limits
-    for position in known:
-        if is_separable(position) and not any(is_same_drift(item, position) for item in present):
-            is_late |= np.square(positions - position).sum(axis=1) + _MARGIN < squares
+    limits = np.maximum(SCENE_DISTANCE**2, np.vecdot(centers, centers))
+    is_late: Array = squares > limits[nearest[1]]
+    for position, is_nearer in zip(known, all_squares.T[count:] + _MARGIN < squares, strict=True):
+        is_candidate = np.count_nonzero(is_nearer) and is_separable(position)
+        if is_candidate and not any(is_same_drift(item, position) for item in present):
+            is_late |= is_nearer
     # Frames of a mild drift with no variant show only together.
-    if len(others := residuals[~is_late]) >= _GROUP_ROW_COUNT_MIN:
-        is_late |= measure_distance(others.mean(axis=0)) ** 2 > DRIFT_DISTANCE**2 + compute_noise(
-            others
-        )
+    if len(positions) - np.count_nonzero(is_late) >= _GROUP_ROW_COUNT_MIN:
+        others = offsets[nearest][~is_late]
+        excess = measure_distance(np.add.reduce(others) / len(others)) ** 2 - DRIFT_DISTANCE**2
+        if excess > 0 and excess > compute_noise(others):
+            is_late[:] = True
     return is_late

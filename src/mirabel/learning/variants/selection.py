@@ -265,7 +265,7 @@ class VariantSelector:
         # Many labels that show few errors are of no drift, ended or not.
         is_correct = (
             len(examples) >= _CORRECT_LABEL_COUNT_MIN
-            and examples.is_wrong.mean() < _CORRECT_ERROR_RATE_MAX
+            and np.count_nonzero(examples.is_wrong) / len(examples) < _CORRECT_ERROR_RATE_MAX
         )
         new_cameras = [key for key, x in self._cameras.items() if x.view and x.history is None]
         is_quiet = not (self._late.drifts or new_cameras)
@@ -285,7 +285,7 @@ class VariantSelector:
                     rate = self.alarms.predict_stable_error(own) + _STABLE_EXCESS_MAX
                     outcomes = (statistics[rows], examples.is_wrong[rows])
                     self.inputs.judge_first_view(self._cameras[key], *outcomes, rate)
-            examples = examples.select_rows(~is_late)
+            examples = examples.remove_rows(is_late)
         examples = self._remove_corrections(examples)
         attributed, stable = self._attribute_labels(examples, now_s), self.stable_task_indices
         self.alarms.observe_labels(
@@ -297,7 +297,7 @@ class VariantSelector:
         self.drift_label_count += count
         for task in self._assumed_label_counts:
             is_counted = (examples.task_indices == task) & (examples.variants == self.variant)
-            self._assumed_label_counts[task] += int(is_counted.sum())
+            self._assumed_label_counts[task] += int(np.count_nonzero(is_counted))
 
     def _remove_corrections(self, examples: Examples) -> Examples:
         """Labels of mistakes alone still train, but what they chose is void."""
@@ -318,7 +318,7 @@ class VariantSelector:
         is_shared = sum(map(len, tasks.values())) > len(frozenset[int]().union(*tasks.values()))
         # Scales fit one condition, so their variant cannot take a camera that sees another.
         is_exclusive = bool(self.task_indices) and not self.inputs.follows_drifts
-        wrong_count = int(examples.is_wrong.sum())
+        wrong_count = int(np.count_nonzero(examples.is_wrong))
         # Frames may be present for the box, and yet late for the camera that sent them.
         has_drift = any(x.is_drifted or x.was_mixed for x in self._cameras.values())
         may_be_late = (has_drift and len(self._cameras) > 1) or self.inputs.label_space is None
@@ -342,11 +342,11 @@ class VariantSelector:
             model, camera, rows = self.get_camera_model(key), self._cameras[key], cameras == key
             if model == STABLE and is_exclusive:
                 is_usable[rows] = self.inputs.is_plausible(camera, self.variant)
-            if model == STABLE and may_be_late and examples.is_wrong[rows].any():
+            if model == STABLE and may_be_late and np.count_nonzero(examples.is_wrong[rows]):
                 is_usable[rows] &= self.inputs.find_present_rows(camera, examples.inputs[rows])
             if is_shared and (rows := rows & is_usable & (examples.variants == model)).any():
                 self.alarms.observe_camera_labels(key, examples.select_rows(rows), now_s)
-        return examples.select_rows(is_usable)
+        return examples.remove_rows(~is_usable)
 
     def needs_unused_labels(self, round_number: int, used: UsedLabels, now_s: float) -> bool:
         """Return whether to read the log, and pass the result to `observe_unused_labels`."""

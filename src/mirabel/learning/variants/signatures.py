@@ -237,10 +237,13 @@ def is_same_drift(position: Array, known: Array, noise: float = 0.0) -> bool:
 
 
 def find_near_rows(positions: Array, center: Array) -> Array:
-    """Mark the `positions` of single frames that are of the conditions at `center`."""
-    magnitudes = np.linalg.norm(positions, axis=1)
-    radii = np.maximum(SCENE_DISTANCE, _FRAME_RADIUS_FRACTION * magnitudes)
-    is_near: Array = np.linalg.norm(positions - center, axis=1) < radii
+    """Mark the `positions` of single frames that are of the conditions at `center`.
+
+    With a `center` of shape `[count, 1, size]`, the result has one row for each.
+    """
+    squares, offsets = np.vecdot(positions, positions), positions - center
+    limits = np.maximum(SCENE_DISTANCE**2, _FRAME_RADIUS_FRACTION**2 * squares)
+    is_near: Array = np.vecdot(offsets, offsets) < limits
     return is_near
 
 
