@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from mirabel.learning.aggregation.merging import compute_length_factors
+from mirabel.learning.aggregation.statistics_privacy import fold_statistics
 from mirabel.learning.exchange.updates import (
     decode_update,
     inspect_update,
@@ -11,7 +13,7 @@ from mirabel.learning.exchange.updates import (
 )
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model import scales
-from tests.support.alignment import ALARM, FOG, ON_VARIANT, Fleet, create_frames
+from tests.support.alignment import ALARM, FOG, ON_VARIANT, Fleet, anchor_version_1, create_frames
 from tests.support.scales import list_examples, measure_errors
 
 
@@ -106,6 +108,52 @@ def test_overruled_alignments_do_not_hide_the_statistics_of_a_labelled_box(label
     assert result.rejected["0"] == "too_few_contributors"
 
 
+@pytest.mark.parametrize("counts", [[400, 400, 100], [400, 100, 100], [400, 400, 100, 100]])
+def test_few_boxes_that_train_in_both_ways_count_and_publish_no_statistics(counts):
+    fleet, test_data, updates = create_fleet(len(counts)), create_tinted_frames(400, 0), {}
+    before = fleet.base.weights[1]
+    for index, count in enumerate(counts):
+        learner = fleet.learners[index]
+        learner.start_round(before, fleet.base.version, 1)
+        learner.set_focus(ON_VARIANT)
+        learner.add_examples(list_examples(create_tinted_frames(count, index + 1)), 1.0)
+        for _ in range(40):
+            learner.run_step(learner.plan_step(1.0))
+        updates[str(index)] = learner.build_update()
+        summary = inspect_update(fleet.model, updates[str(index)])
+        assert (summary.statistics_norm > 0) == (count == 400)
+    assert fleet.close_round(updates).counted.keys() == updates.keys()
+    after = fleet.base.weights[1]
+    assert all(np.array_equal(before[name], after[name]) for name in scales.STATISTIC_LIMITS)
+    errors = [measure_errors(fleet.model, item, test_data).mean() for item in (before, after)]
+    assert errors[1] < errors[0] / 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_folded_statistics_give_the_same_outputs(seed):
+    model, weights = anchor_version_1()
+    start, step = np.random.default_rng(seed).normal(0, 0.2, (2, model.parameter_count))
+    parent = model.replace_parameters(weights, model.flatten_parameters(weights) + start)
+    fold_statistics(model, parent, folded := step.copy())
+    merged = []
+    for item in (step, folded):
+        moved = model.view_parameters(model.flatten_parameters(parent) + item)
+        merged.append(scales.merge_statistics(*(moved[name] for name in scales.PARAMETER_NAMES)))
+    assert np.allclose(*merged, atol=1e-5)
+    assert not any(model.view_parameters(folded)[name].any() for name in scales.STATISTIC_LIMITS)
+
+
+def test_one_box_cannot_make_up_a_folded_step():
+    model = anchor_version_1()[0]
+    steps = [np.zeros(model.parameter_count, np.float32) for _ in range(3)]
+    for index, step in enumerate(steps):
+        model.view_parameters(step)[scales.GAIN][index] = 1
+    model.view_parameters(steps[0])[scales.RUNNING_MEAN][0] = 10
+    assert compute_length_factors(model, steps, is_one_part=True) == pytest.approx(
+        [0.2, 1, 1], 0.01
+    )
+
+
 def test_return_to_the_stable_scales_does_not_hide_the_step_of_a_labelled_box():
     fleet = create_fleet(5)
     fleet.run_round([400] * 3, has_wrong_labels=True)
@@ -145,10 +193,10 @@ def test_only_a_stream_of_labels_replaces_a_variants_statistics_early(
     learner.run_step(step := learner.plan_step(now_s))
     summary = inspect_update(fleet.model, learner.build_update())
     assert (step.kind, summary.statistics_norm == 0) == (expected, expected == "fit")
-    snapshot = learner.get_progress().parameters
+    *_, snapshot, fraction = learner.get_progress()
     base = fleet.model.flatten_parameters(fleet.base.weights[1])
     delta = decode_update(fleet.model, learner.build_update())[1]
-    assert np.linalg.norm(snapshot - base - delta) < 0.2 * np.linalg.norm(delta)
+    assert np.linalg.norm(fraction * (snapshot - base) - delta) < 0.2 * np.linalg.norm(delta)
 
 
 def compute_update(fleet, focus, frame_count, step_count):

@@ -26,6 +26,7 @@ from mirabel.learning.aggregation.influence import (
     hash_to_shard,
 )
 from mirabel.learning.aggregation.merging import compute_length_factors, sum_offsets
+from mirabel.learning.aggregation.statistics_privacy import can_fold_statistics, fold_statistics
 from mirabel.learning.aggregation.weighting import (
     NOTED_FACTOR_MAX,
     compute_model_norm,
@@ -93,6 +94,7 @@ class TargetPlan(Message, frozen=True):
     sources: dict[str, int] = {}  # noqa: RUF012 (by box: its private variant, if not `parent`)
     frozen_tasks: tuple[int, ...] = ()  # too few boxes trained their heads for a public step
     step_fraction: float = 1.0
+    folds_statistics: bool = False  # too few boxes trained them for a public step
 
 
 class RoundPlan(Message, frozen=True):
@@ -284,6 +286,7 @@ class RoundCloser:
                 if item.record.variant != route.parent
             },
             frozen_tasks=() if is_unrestricted else list_exposed_heads(summaries, coefficients),
+            folds_statistics=not is_unrestricted and can_fold_statistics(route, all_summaries),
             step_fraction=min(label_count / _WHOLE_STEP_LABEL_COUNT, 1) if is_whole_variant else 1,
         )
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
@@ -316,7 +319,9 @@ class RoundCloser:
         steps = [*map(np.add, sums, offsets)] if offsets else sums
         inputs = self.gate.draw_probes(base.version, _PROBE_PASS_FRACTION * pass_count_max)
         factors = compute_shard_factors(self._model, parent, inputs, steps, weights)
-        factors = np.minimum(factors, compute_length_factors(self._model, steps))
+        factors = np.minimum(
+            factors, compute_length_factors(self._model, steps, target.folds_statistics)
+        )
         scales = (factors / (factors @ weights)).tolist()
         for box_ids, factor, scale in zip(target.shards, factors, scales, strict=True):
             for key in box_ids:
@@ -358,6 +363,8 @@ class RoundCloser:
         refit_pass_count = pass_count_max - measures_harm
         for step in propose_steps(model, policy, total, target.effective_count):
             step = step + offset
+            if target.folds_statistics:
+                fold_statistics(model, parent, step)
             for task in target.frozen_tasks:
                 for view in model.view_head(step, task):
                     view[...] = 0
@@ -392,6 +399,8 @@ def _list_exposed_boxes(policy: Policy, routing: Routing, updates: RoundUpdates)
     for route in () if updates.shares_small_steps else routing.routes.values():
         if route.entry is None or route.entry.private_box_ids is None:
             own = {k: updates.summaries[k] for k in route.box_ids if k in updates.contributor_ids}
+            if can_fold_statistics(route, updates.summaries):
+                continue
             parts = [
                 {key for key, x in own.items() if x.norm and not x.record.unlabelled_count},
                 {key for key, x in own.items() if x.statistics_norm},

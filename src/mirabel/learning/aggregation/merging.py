@@ -34,13 +34,15 @@ def sum_offsets(
     return offset
 
 
-def compute_length_factors(model: Model, steps: Sequence[FloatArray]) -> Array:
+def compute_length_factors(
+    model: Model, steps: Sequence[FloatArray], is_one_part: bool = False
+) -> Array:
     """Return a factor for each of `steps`, so that none makes up most of a part of their sum.
 
     The weighting compares only updates of one kind, and sees no private variant's offset.
     """
     factors = np.ones(len(steps))
-    for part in _list_parts(model):
+    for part in [np.ones(model.parameter_count, np.bool_)] if is_one_part else _list_parts(model):
         lengths = np.array([np.linalg.norm(step[part].astype(np.float64)) for step in steps])
         if np.count_nonzero(lengths) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
             index, length_max = lengths.argmax(), np.linalg.norm(np.sort(lengths)[:-1])
