@@ -14,6 +14,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.box.training.channel import TrainerChannel
+from mirabel.box.training.core import encode_snapshot
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
@@ -22,6 +23,7 @@ from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.class_prior import ClassPrior
 from mirabel.learning.training.position_ranges import POSITION_MAX
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.selection import TrainingFocus
@@ -90,6 +92,17 @@ def test_new_trainer_trains_on_the_log_and_saves_every_step(trainer, channel, jo
     record = inspect_update(MODEL, checkpoint.payload).record
     assert (now_s, record.step_count, record.weight_counts) == (100, 4, (200, 0, 0))
     assert 24 <= record.example_counts[0] <= 32  # in four batches of 8, with replay
+
+
+@pytest.mark.parametrize("fraction", [1.0, 0.25])
+def test_recovered_update_has_the_learners_fraction(trainer, channel, job, monkeypatch, fraction):
+    monkeypatch.setattr(ClassPrior, "update_fraction", fraction)
+    trainer.accept_job(job, 0.0)
+    trainer.run_next_step(0.0)
+    snapshot, weights = channel.read_snapshot(), MODEL.initialize_weights(1)
+    length = np.linalg.norm(snapshot.parameters - MODEL.flatten_parameters(weights))
+    checkpoint = encode_snapshot(MODEL, get_policy("lazy-fedavg"), weights, snapshot)
+    assert inspect_update(MODEL, checkpoint.payload).norm == pytest.approx(fraction * length, 0.1)
 
 
 def test_trainer_that_stops_in_a_snapshot_leaves_the_step_before(

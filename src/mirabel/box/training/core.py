@@ -152,10 +152,10 @@ class TrainerCore:
         job, learner = self.job, self._get_training_learner()
         if job is None or learner is None or (progress := learner.get_progress()) is None:
             return None
-        record, next_used_labels, parameters = progress
+        record, next_used_labels, parameters, fraction = progress
         base = job.training_base if self._turn else job.base
         header = SnapshotHeader(
-            job.key, base, job.focus.is_alarmed, job.used_labels, next_used_labels, record
+            job.key, base, job.focus.is_alarmed, job.used_labels, next_used_labels, record, fraction
         )
         return Snapshot(header, parameters)
 
@@ -231,7 +231,7 @@ class TrainerCore:
         header = CheckpointHeader(
             job.key, is_step_pending, job.focus.is_alarmed, next_used_labels, start
         )
-        return Checkpoint(header, learner.build_update())
+        return Checkpoint(header, progress and learner.encode_progress(progress))
 
 
 def encode_snapshot(
@@ -246,6 +246,7 @@ def encode_snapshot(
     if delta is not None:
         for name, tensor in model.view_parameters(delta).items():
             tensor -= base_weights[name]
+        delta *= header.fraction
     start = header.used_labels.get_first_unused_position()
     return Checkpoint(
         CheckpointHeader(header.key, True, header.is_alarmed, header.next_used_labels, start),

@@ -59,6 +59,7 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
     used_labels: UsedLabels
     next_used_labels: UsedLabels
     record: TrainingRecord
+    fraction: float = 1.0  # of the parameters' change that the update holds
 
     def is_valid_for(self, job: TrainingJob) -> bool:
         """Steps from before an alarm would count in the model that the box should leave."""

@@ -70,6 +70,7 @@ class Progress(NamedTuple):
     record: TrainingRecord
     used_labels: UsedLabels  # once the update has counted
     parameters: FloatArray  # a view that the next step changes, or empty for an update of zeros
+    fraction: float = 1.0  # of their change that the update holds
 
 
 @dataclass(slots=True)
@@ -146,10 +147,13 @@ class LocalLearner:
     @property
     def is_awaiting_alignment(self) -> bool:
         """Whether the box has a new drift and no update, but may soon have one."""
+        aligner = self._aligner
+        if not (
+            aligner and aligner.expects_estimate and self._drifted_cameras and self._is_alarmed
+        ):
+            return False
         progress = self.get_progress()
-        is_new = progress is None or (progress.record.is_pooled and self._prefers_alignment())
-        is_new &= bool(self._drifted_cameras) and self._is_alarmed
-        return is_new and self._aligner is not None and self._aligner.expects_estimate
+        return progress is None or (progress.record.is_pooled and self._prefers_alignment())
 
     @property
     def free_row_count(self) -> int:
@@ -395,11 +399,9 @@ class LocalLearner:
         is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
         is_correct &= not state.is_pooled
         is_zero = (is_correct or step_count == 0) and state.estimate is None
-        parameters = state.trajectory.vector[: 0 if is_zero else None]
-        if not is_zero and (fraction := self._compute_update_fraction(state, record)) < 1:
-            base = self._model.flatten_parameters(state.trajectory.base_weights)
-            parameters = base + (parameters - base) * fraction
-        return Progress(record, self.labels.compute_used_labels(label_count), parameters)
+        parameters = np.zeros(0, np.float32) if is_zero else state.trajectory.vector
+        fraction = self._compute_update_fraction(state, record)
+        return Progress(record, self.labels.compute_used_labels(label_count), parameters, fraction)
 
     def build_update(self) -> bytes | None:
         """Encode the progress so far, with no side effect. `None` as in `get_progress`."""
@@ -411,7 +413,8 @@ class LocalLearner:
         delta = None
         if len(progress.parameters) and self._round is not None:
             delta = self._round.trajectory.compute_delta(self._optimizer.finish_update)
-            delta *= self._compute_update_fraction(self._round, progress.record)
+            if progress.fraction < 1:
+                delta *= progress.fraction
         return encode_delta(self._model, self._policy, progress.record, delta)
 
     def _compute_update_fraction(self, state: _Round, record: TrainingRecord) -> float:

@@ -1,6 +1,9 @@
 """A box's weights during one round, and the update that they amount to."""
 
+import functools
 from collections.abc import Callable
+
+import numpy as np
 
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.model import Model
@@ -20,11 +23,20 @@ class Trajectory:
         self._model = model
         self.base_weights = base_weights
         self._extrapolation = extrapolation
-        self.vector = model.flatten_parameters(base_weights)
-        self._mean = self.vector.copy() if extrapolation else self.vector
+        self._mean = np.zeros(0, np.float32)  # until `vector` exists
         self._shifts: Weights = {}
-        self.weights = model.replace_parameters(base_weights, self.vector)
         self.step_count = 0
+
+    @functools.cached_property
+    def vector(self) -> FloatArray:
+        """Most boxes take no step in most rounds, and then copy no weights."""
+        vector = self._model.flatten_parameters(self.base_weights)
+        self._mean = vector.copy() if self._extrapolation else vector
+        return vector
+
+    @functools.cached_property
+    def weights(self) -> Weights:
+        return self._model.replace_parameters(self.base_weights, self.vector)
 
     def restart(self, shifts: Weights) -> None:
         """Discard the steps so far, and continue from the base plus `shifts`, by tensor."""

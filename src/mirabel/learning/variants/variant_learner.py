@@ -251,7 +251,10 @@ class VariantLearner:
 
     def build_update(self) -> bytes | None:
         progress = self.get_progress()
-        return None if progress is None else self._learner.encode_progress(progress)
+        return None if progress is None else self.encode_progress(progress)
+
+    def encode_progress(self, progress: Progress) -> bytes:
+        return self._learner.encode_progress(progress)
 
     def _select_candidates(self) -> Array:
         """Return the positions of the deferred labels that only the label filter may yet reject."""
