@@ -3,19 +3,12 @@
 import contextlib
 import math
 import socket
-import struct
 import time
-import zlib
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from tritonclient.grpc import service_pb2
 
-from mirabel.box.encoded_images import EncodedImages
-from mirabel.box.serving.grpc.translation import parse_message, translate_request
-from mirabel.box.serving.http import HttpError
-from mirabel.common.errors import InputError
 from tests.box.serving.test_connection_isolation import REQUEST, LocalPool
 from tests.scheduling.test_workers import ROW_S, create_core
 from tests.support.known_issues import mark_known_issue
@@ -101,41 +94,3 @@ def test_every_pipelined_request_that_crosses_an_idle_close_gets_a_reply():
             client.sendall(REQUEST * 2)
         local.run_loop()
         assert client.recv(1 << 16, socket.MSG_DONTWAIT).count(b"HTTP/1.1 503") == 2
-
-
-@mark_known_issue("a gRPC message's strings are encoded as JSON before their limit is checked")
-def test_long_grpc_string_is_refused_before_it_is_translated():
-    def translate_message(content):
-        request = yield from parse_message("ModelInfer", content)
-        return (yield from translate_request("ModelInfer", request))
-
-    parameters = {"note": {"string_param": "\1" * 1_000_000}}
-    message = service_pb2.ModelInferRequest(inputs=[{"name": "image"}], parameters=parameters)
-    is_refused = False
-    try:
-        list(translate_message(message.SerializeToString()))
-    except HttpError:
-        is_refused = True
-    assert is_refused
-
-
-@mark_known_issue("a PNG's time is predicted from its size", is_deterministic=False)
-def test_png_of_empty_huffman_blocks_is_refused_or_decoded_in_twice_its_prediction():
-    def encode_chunk(content):
-        return struct.pack(">I", len(content) - 4) + content + zlib.crc32(content).to_bytes(4)
-
-    # An empty deflate block with dynamic codes (RFC 1951, 3.2.7), as values and bit counts.
-    lengths = [0, 0, 1, 2, *[0] * 13, 2]
-    fields = [(0, 1), (2, 2), (0, 10), (14, 4), *[(length, 3) for length in lengths]]
-    fields += [(0, 1), (127, 7), (0, 1), (107, 7), (3, 2), (1, 2), (0, 1)]
-    bits = [value >> index & 1 for value, count in fields * 8 for index in range(count)]
-    pixels = zlib.compress(bytes(28 * 29))
-    pixels = pixels[:2] + np.packbits(bits, bitorder="little").tobytes() * 10_000 + pixels[2:]
-    chunks = (b"IHDR" + struct.pack(">IIB4x", 28, 28, 8), b"IDAT" + pixels, b"IEND")
-    images = EncodedImages((28, 28))
-    require(zlib.decompress(pixels) == bytes(28 * 29), "the padding is invalid")
-    with contextlib.suppress(InputError):
-        images.add_file(b"\x89PNG\r\n\x1a\n" + b"".join(map(encode_chunk, chunks)))
-        start_s = time.thread_time()
-        images.decode_rows()
-        assert time.thread_time() - start_s < 2 * images.decode_s

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 # Pillow would import these during the first request.
 from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa: F401
 
+from mirabel.box.decoding_budget import STEP_BYTES, BudgetedFile, DecodingBudget
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets import jpeg, jpeg_padding, png
 from mirabel.learning.datasets.images import (
@@ -39,6 +40,7 @@ _XMP_SEGMENT_START = b"http://ns.adobe.com/xap/1.0/\0"
 _COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
 
 _PNG_CHUNK_COUNT_MAX = 4096
+_PNG_PADDING_BYTES_MAX = 1 << 16  # beyond twice the size of the decompressed rows
 _PNG_START = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"
 _PNG_HEADER = struct.Struct(">16xII9x")
 _PNG_PIXEL_FORMAT = struct.Struct("24xBB")
@@ -112,14 +114,19 @@ class EncodedImages:
         ]
 
     def decode_rows(self) -> bytes:
-        rows = []
+        rows, budget = [], DecodingBudget(self.decode_s)
         for file in self._files:
             orientation = _read_orientation(file) if file.exif or file.xmp or file.texts else 1
             if file.colour_header and not 2 <= orientation <= 8:
                 size, scans = (file.width, file.height), bytes(file.parts[1])
                 rows.append(decode_colour_jpeg(file.colour_header, scans, size, self._input_shape))
                 continue
-            image = open_image(b"".join(file.parts), PIXEL_COUNT_MAX)
+            if (content := b"".join(file.parts)).startswith(_PNG_START):
+                create_file = functools.partial(BudgetedFile, budget)
+                image = open_image(content, PIXEL_COUNT_MAX, create_file=create_file)
+                image.decodermaxblock = STEP_BYTES  # type: ignore[attr-defined]
+            else:
+                image = open_image(content, PIXEL_COUNT_MAX)
             if 2 <= orientation <= 8:
                 image.info["exif"] = _ORIENTATION_EXIF % orientation
             rows.append(decode_image(image, self._input_shape, self._fourth_channel).tobytes())
@@ -206,7 +213,7 @@ def _strip_png(content: memoryview) -> _StrippedFile:
     bit_depth, colour_type = _PNG_PIXEL_FORMAT.unpack_from(content)
     pixel_bytes = bit_depth * png.CHANNEL_COUNTS.get(colour_type, 1) / 8
     file.decode_ns += 29 * width * height * max(1.0, pixel_bytes / 3)  # fitted to 8-bit RGB
-    pixels_end = None
+    pixels_end, padding_bytes = None, -2 * png.compute_stream_bytes(content)
     for index, (chunk_type, start, end) in enumerate(png.generate_chunks(content)):
         if index == _PNG_CHUNK_COUNT_MAX:
             raise InputError(f"the image has too many chunks, the limit is {_PNG_CHUNK_COUNT_MAX}")
@@ -214,6 +221,8 @@ def _strip_png(content: memoryview) -> _StrippedFile:
             if pixels_end not in (None, start):  # the chunk between may be one with a damaged type
                 raise InputError("the image cannot be decoded: its IDAT chunks are not consecutive")
             pixels_end = end
+            if (padding_bytes := padding_bytes + len(content[start:end])) > _PNG_PADDING_BYTES_MAX:
+                raise InputError(f"the PNG has over {_PNG_PADDING_BYTES_MAX} bytes of padding")
         elif chunk_type != b"IEND" and end - start <= _METADATA_BYTES_MAX:
             # The decoder never sees a dropped chunk, which may be one with a damaged type.
             png.verify_chunk(content, start, end)

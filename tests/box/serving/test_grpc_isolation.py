@@ -1,5 +1,6 @@
 """One HTTP/2 stream's fault affects no other, and no client blocks a swap or fills the memory."""
 
+import contextlib
 import gzip
 import socket
 import time
@@ -15,6 +16,8 @@ from hyperframe.frame import HeadersFrame, RstStreamFrame
 from tritonclient.grpc import service_pb2
 
 from mirabel.box.serving.grpc import streams
+from mirabel.box.serving.grpc.translation import parse_message, translate_request
+from mirabel.box.serving.http import HttpError
 from tests.support.serving import create_images, run_server_process
 from tests.support.waiting import wait_until
 
@@ -229,3 +232,39 @@ def test_succession_of_unread_streams_delays_a_swap_only_once(tmp_path):
         has_swapped()
         server.announce_model(2)
         assert any(has_swapped() for _ in range(50))
+
+
+def test_metadata_over_header_bytes_max_ends_only_its_call(tmp_path):
+    with run_server_process(tmp_path, grpc=True, header_bytes_max=8192) as server:
+        client = StreamClient(server)
+        stream_id = client.open_stream()
+        client.open_stream(headers={"x-token": "a" * 9000})
+        assert client.is_answered(stream_id)
+
+
+def test_answer_that_flow_control_holds_gets_a_status_when_the_box_drains(tmp_path):
+    with run_server_process(tmp_path, grpc=True) as server:
+        client = StreamClient(server, window_bytes=0)
+        stream_id = client.open_stream(encode_message())
+        client.read_headers(stream_id)
+        server.stop()
+        received = []
+        with contextlib.suppress(ConnectionResetError):
+            while data := client.socket.recv(1 << 16):
+                received += client.session.receive_data(data)
+        assert any(isinstance(x, events.TrailersReceived | events.StreamReset) for x in received)
+
+
+def test_long_grpc_string_is_refused_before_it_is_translated():
+    def translate_message(content):
+        request = yield from parse_message("ModelInfer", content)
+        return (yield from translate_request("ModelInfer", request))
+
+    parameters = {"note": {"string_param": "\1" * 1_000_000}}
+    message = service_pb2.ModelInferRequest(inputs=[{"name": "image"}], parameters=parameters)
+    is_refused = False
+    try:
+        list(translate_message(message.SerializeToString()))
+    except HttpError:
+        is_refused = True
+    assert is_refused

@@ -1,7 +1,9 @@
 """The box's HTTP/2 framing against the h2 library, which checks every frame that it gets."""
 
+import random
 from unittest.mock import Mock
 
+import hpack
 import pytest
 from h2 import events
 from h2.connection import H2Connection
@@ -100,3 +102,22 @@ def test_long_stream_gets_its_windows_back(monkeypatch):
 def test_malformed_frame_is_a_protocol_error(frame):
     with pytest.raises(http2.ProtocolError):
         Link().session.read_frame(bytearray.fromhex(frame), Mock())
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_oversized_header_blocks_keep_the_table_of_the_other_streams(seed):
+    generator, encoder, listener = random.Random(seed), hpack.Encoder(), Mock()
+    session = http2.Session(2048)
+    assert session.read_frame(bytearray(http2.PREFACE), listener)
+    for stream_id in range(1, 60, 2):
+        path, fields = f"/{generator.randrange(4)}", []
+        for _ in range(generator.randrange(3)):
+            value = generator.choice("az~") * generator.choice([5, 500, 3000, 5000, 30_000])
+            fields.append((f"x-{generator.randrange(3)}", value, generator.random() < 0.5))
+        fields.insert(generator.randint(0, len(fields)), (":path", path, False))
+        block = encoder.encode(fields, huffman=generator.random() < 0.3)
+        frame = (len(block) << 8 | 1).to_bytes(4) + b"\4" + stream_id.to_bytes(4) + block
+        assert session.read_frame(bytearray(frame), listener)
+        _, headers = listener.open_stream.call_args.args
+        assert (headers is None) == any(len(value) > 2048 for _, value, _ in fields)
+        assert headers is None or headers.path == path.encode()

@@ -1,5 +1,6 @@
 """A real server whose batches run on several threads."""
 
+import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -108,3 +109,32 @@ def test_concurrent_answers_are_right_and_their_versions_never_go_back(server):
         for version, rows in answers.items():
             expected = server.predict_probabilities(version, images).repeat(len(rows), axis=0)
             np.testing.assert_allclose(rows, expected, atol=1e-5)
+
+
+def test_decoders_that_die_are_replaced(server):
+    def count_new_decoders():
+        return len(set(process.children(recursive=True)) - set(killed))
+
+    process = psutil.Process(server.pid)
+    for decoder in (killed := process.children()):
+        decoder.kill()
+    for _ in range(WORKER_COUNT):
+        server.send_request(encode_base64_request([encode_image("JPEG")]))
+    wait_until(lambda: count_new_decoders() >= WORKER_COUNT)
+    first = min(process.children(), key=psutil.Process.create_time)
+    wait_until(lambda: first.status() == psutil.STATUS_SLEEPING)
+    switch_count = first.num_ctx_switches().voluntary
+    for _ in range(WORKER_COUNT):
+        assert server.send_request(encode_base64_request([encode_image("JPEG")])).status == 200
+    assert first.num_ctx_switches().voluntary > switch_count
+
+
+def test_stopped_decoder_does_not_hold_a_batch(server):
+    with contextlib.suppress(psutil.NoSuchProcess), contextlib.ExitStack() as stack:
+        for decoder in psutil.Process(server.pid).children():
+            decoder.suspend()
+            stack.callback(decoder.resume)
+        start_s = time.monotonic()
+        server.send_request(encode_base64_request([encode_image("JPEG")]))
+        elapsed_s = time.monotonic() - start_s
+    assert elapsed_s < 4

@@ -4,6 +4,7 @@ A thread that decodes waits for the GIL five times a frame, which left 40% of se
 a process it waits three times a batch. See journal/one-worker-per-core.md.
 """
 
+import contextlib
 import copyreg
 import functools
 import logging
@@ -13,16 +14,25 @@ import queue
 import signal
 import socket
 import struct
+import sys
+import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 from mirabel.box.encoded_images import EncodedImages
-from mirabel.common.allocator import release_free_memory
+from mirabel.box.serving.inputs import get_cpu_slowdown
+from mirabel.common.allocator import keep_freed_memory, release_free_memory
 from mirabel.common.errors import InputError
-from mirabel.common.processes import fork_process
+from mirabel.common.processes import exit_with_parent, fork_process
 
 logger = logging.getLogger(__name__)
 
-_TIMEOUT = struct.pack("ll", 5, 0)  # seconds and microseconds
+# A decoder has the first time, and this multiple of the prediction. Then it is replaced.
+_TIMEOUT_MIN_S, _TIMEOUT_FACTOR = 0.05, 4
+_START_TIMEOUT_S = 60.0
+_START_INTERVAL_S, _START_INTERVAL_MAX_S = 0.1, 60.0  # it doubles with each failure to start
+_TIMEVAL = struct.Struct("ll")
 _LENGTH = struct.Struct("Q")
 _LARGE_DECODE_S = 0.05  # a longer one may have left a large image in the heap
 
@@ -40,33 +50,82 @@ def decode_requests(requests: Sequence[EncodedImages]) -> list[bytes | str]:
     return results
 
 
+class _Decoder(NamedTuple):
+    pid: int
+    connection: socket.socket
+
+
 class Decoders:
     def __init__(self, process_count: int = 0) -> None:
         """Call this before any thread starts. The processes end with the caller."""
-        self._idle_sockets = queue.SimpleQueue[socket.socket]()
+        self._idle_decoders = queue.SimpleQueue[_Decoder]()
+        self._replacer = ThreadPoolExecutor(1, "decoder_replacer")  # its thread outlives them
         for _ in range(process_count):
             near, far = socket.socketpair()
             with far:
-                fork_process(functools.partial(_serve_requests, far))
-            for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
-                near.setsockopt(socket.SOL_SOCKET, option, _TIMEOUT)
-            self._idle_sockets.put(near)
+                pid = fork_process(functools.partial(_serve_requests, far))
+            self._idle_decoders.put(_Decoder(pid, near))
 
     def decode_requests(self, requests: Sequence[EncodedImages]) -> list[bytes | str]:
-        """As the function. The calling thread replaces a process that has died or hangs."""
+        """As the function. The calling thread decodes while a failed process is replaced."""
         try:
-            connection = self._idle_sockets.get_nowait()
+            decoder = self._idle_decoders.get_nowait()
         except queue.Empty:
             return decode_requests(requests)
+        predicted_s = max(1.0, get_cpu_slowdown()) * sum([images.decode_s for images in requests])
         try:
-            _send_message(connection, requests)
-            results: list[bytes | str] = pickle.loads(_receive_message(connection))
+            _set_timeout(decoder.connection, _TIMEOUT_MIN_S + _TIMEOUT_FACTOR * predicted_s)
+            _send_message(decoder.connection, requests)
+            results: list[bytes | str] = pickle.loads(_receive_message(decoder.connection))
         except (OSError, EOFError) as error:
             logger.warning("decoder_failed", extra={"error": str(error)})
-            connection.close()
+            self._replacer.submit(self._replace_decoder, decoder)
             return decode_requests(requests)
-        self._idle_sockets.put(connection)
+        self._idle_decoders.put(decoder)
         return results
+
+    def _replace_decoder(self, decoder: _Decoder) -> None:
+        _kill_decoder(decoder)
+        interval_s = _START_INTERVAL_S
+        while (replacement := _start_decoder()) is None:
+            time.sleep(interval_s := min(2 * interval_s, _START_INTERVAL_MAX_S))
+        self._idle_decoders.put(replacement)
+
+
+def _start_decoder() -> _Decoder | None:
+    """Start a new interpreter, since a process with threads cannot fork."""
+    decoder = None
+    try:
+        near, far = socket.socketpair()
+        with far:
+            arguments = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
+            environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+            actions = [(os.POSIX_SPAWN_DUP2, far.fileno(), 0)]
+            pid = os.posix_spawn(sys.executable, arguments, environment, file_actions=actions)
+        decoder = _Decoder(pid, near)
+        _set_timeout(near, _START_TIMEOUT_S)
+        _send_message(near, [])
+        _receive_message(near)
+    except (OSError, EOFError) as error:
+        logger.warning("decoder_failed", extra={"error": str(error)})
+        if decoder:
+            _kill_decoder(decoder)
+        return None
+    return decoder
+
+
+def _kill_decoder(decoder: _Decoder) -> None:
+    decoder.connection.close()
+    with contextlib.suppress(ProcessLookupError, ChildProcessError):
+        os.kill(decoder.pid, signal.SIGKILL)
+        os.waitpid(decoder.pid, 0)
+
+
+def _set_timeout(connection: socket.socket, timeout_s: float) -> None:
+    """The kernel's timeout starts again after a stop of the whole box, unlike Python's."""
+    timeval = _TIMEVAL.pack(*divmod(round(1e6 * timeout_s), 1_000_000))
+    for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+        connection.setsockopt(socket.SOL_SOCKET, option, timeval)
 
 
 def _serve_requests(connection: socket.socket) -> None:
@@ -74,7 +133,7 @@ def _serve_requests(connection: socket.socket) -> None:
         signal.signal(signal_number, signal.SIG_IGN)
     # The listener, and the lock on the data directory, must close with the server.
     os.closerange(3, connection.fileno())
-    os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+    os.closerange(max(3, connection.fileno() + 1), os.sysconf("SC_OPEN_MAX"))
     while connection.recv(1, socket.MSG_PEEK):
         requests = pickle.loads(_receive_message(connection))
         _send_message(connection, decode_requests(requests))
@@ -98,3 +157,9 @@ def _receive_bytes(connection: socket.socket, byte_count: int) -> bytes:
             raise EOFError("the decoder's connection was closed")
         content += part
     return content
+
+
+if __name__ == "__main__":
+    exit_with_parent(int(sys.argv[1]))
+    keep_freed_memory()
+    _serve_requests(socket.socket(fileno=0))

@@ -4,6 +4,7 @@ import contextlib
 import io
 import re
 import warnings
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -41,10 +42,11 @@ def open_image(
     content: bytes | memoryview,
     pixel_count_max: int = IMAGE_PIXEL_COUNT_MAX,
     formats: tuple[str, ...] = REQUEST_FORMATS,
+    create_file: Callable[[bytes | memoryview], io.BytesIO] = io.BytesIO,
 ) -> Image.Image:
     """Parse the header and verify a PNG's checksums, or raise `InputError`."""
     try:
-        image = Image.open(io.BytesIO(content), formats=formats)
+        image = Image.open(create_file(content), formats=formats)
     except Image.DecompressionBombError:
         raise InputError(f"the image exceeds the limit of {pixel_count_max} pixels") from None
     except Exception:
@@ -162,11 +164,10 @@ def _load_png(image: PngImageFile) -> None:
     """Pillow leaves missing rows zero, so other files need no second decompression."""
     if image.fp is None:  # an earlier call has loaded it
         return
-    image.fp.seek(0)
-    content = image.fp.read()
+    file = image.fp
     last_row = image.crop((0, image.height - 1, image.width, image.height))
     if image.info.get("interlace") or not any(last_row.tobytes()):
-        verify_row_count(memoryview(content))
+        verify_row_count(file)
 
 
 def _reduce_bit_depth(image: Image.Image, peak_min: int) -> Image.Image:

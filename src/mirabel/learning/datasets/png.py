@@ -3,6 +3,7 @@
 import struct
 import zlib
 from collections.abc import Iterator
+from typing import IO
 
 from mirabel.common.errors import InputError
 
@@ -50,19 +51,24 @@ def verify_chunk(content: memoryview, start: int, end: int) -> None:
         raise InputError("the image cannot be decoded: its PNG data fails a checksum")
 
 
-def verify_row_count(content: memoryview) -> None:
+def verify_row_count(file: IO[bytes]) -> None:
     """Raise `InputError` if the zlib stream ends before the last row. This decompresses it."""
-    missing_bytes, decompressor = _compute_stream_bytes(content), zlib.decompressobj()
+    file.seek(0)
+    content = memoryview(file.read())
+    missing_bytes, decompressor = compute_stream_bytes(content), zlib.decompressobj()
     for chunk_type, start, end in generate_chunks(content):
-        data = content[start + CHUNK_HEADER.size : end - CHECKSUM_BYTES]
-        while chunk_type == b"IDAT" and data and missing_bytes and not decompressor.eof:
-            missing_bytes -= len(decompressor.decompress(data[:_INFLATE_STEP_BYTES], missing_bytes))
-            data = data[_INFLATE_STEP_BYTES:]
+        offset, data_end = file.seek(start + CHUNK_HEADER.size), end - CHECKSUM_BYTES
+        while chunk_type == b"IDAT" and offset < data_end and missing_bytes:
+            data = file.read(min(_INFLATE_STEP_BYTES, data_end - offset))
+            if decompressor.eof or not data:
+                break
+            missing_bytes -= len(decompressor.decompress(data, missing_bytes))
+            offset += len(data)
     if missing_bytes:
         raise InputError("the image cannot be decoded: its PNG data ends before the last row")
 
 
-def _compute_stream_bytes(content: memoryview) -> int:
+def compute_stream_bytes(content: memoryview) -> int:
     """Return the length of the decompressed rows, each of which starts with a filter byte."""
     width, height, bit_depth, colour_type, is_interlaced = _IMAGE_HEADER.unpack_from(content)
     pixel_bits = bit_depth * CHANNEL_COUNTS.get(colour_type, 1)

@@ -28,8 +28,10 @@ _LIMIT_ERROR = HttpError(503, f"refused: connections (the limit is {STREAM_COUNT
 
 
 @functools.lru_cache(maxsize=32)
-def _check_headers(headers: http2.Headers) -> HttpError | None:
+def _check_headers(headers: http2.Headers | None) -> HttpError | None:
     """Return the error that ends a stream with `headers`, if any."""
+    if headers is None:
+        return HttpError(413, "the metadata exceeds header_bytes_max")
     path, encoding = (item[:128].decode("latin-1") for item in (headers.path, headers.encoding))
     is_implied = not headers.content_type and headers.path in _METHODS
     if not (is_implied or _CONTENT_TYPE.match(headers.content_type)):
@@ -99,6 +101,8 @@ class GrpcConnection(Connection):
         streams = self._streams.values()
         is_finished = self._is_closing and not any(stream.pending_count for stream in streams)
         if is_finished and self._error_code is not None:
+            for stream in list(self.blocked_streams):
+                stream.abandon_output()
             self._discard_streams()
             self.session.send_goaway(self._error_code)
             self._error_code = None
@@ -156,8 +160,10 @@ class GrpcConnection(Connection):
         if self._peak_stream_count > 4 * len(self._streams) + _UNCOMPACTED_STREAM_COUNT:
             self._compact_tables()
 
-    def open_stream(self, stream_id: int, headers: http2.Headers) -> None:
-        stream = Stream(self._pool, self, stream_id, _METHODS.get(headers.path, ""))
+    def open_stream(self, stream_id: int, headers: http2.Headers | None) -> None:
+        stream = Stream(
+            self._pool, self, stream_id, _METHODS.get(headers.path, "") if headers else ""
+        )
         if (error := _check_headers(headers)) is None and not self._stream_table.reserve_entry():
             self._pool.refusal_counts["connections"] += 1
             error = _LIMIT_ERROR

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 import hpack
+from hpack.hpack import decode_integer
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 NO_ERROR, PROTOCOL_ERROR, REFUSED_STREAM, CANCEL = 0, 1, 7, 8
@@ -27,6 +28,12 @@ _DEFAULT_WINDOW_BYTES, _DEFAULT_FRAME_BYTES = 65_535, 16_384
 _WINDOW_BYTES, _STREAM_COUNT_MAX = 1 << 30, 8192
 _FRAME_BYTES_MAX = 1 << 20
 _CACHED_BLOCK_COUNT_MAX = 16
+# A header block of up to this size, and this many fields, ends at most its own stream.
+_BLOCK_BYTES_MAX, _FIELD_COUNT_MAX = 1 << 20, 4096
+_FIELD_OVERHEAD_BYTES, _TABLE_BYTES = 32, 4096
+# A Huffman code has up to 30 bits, so a longer field exceeds the dynamic table, and empties it.
+_INDEXED_FIELD_BYTES_MAX = 4 * _TABLE_BYTES
+_EMPTYING_FIELD = hpack.Encoder().encode([("x", "x" * _TABLE_BYTES)], huffman=False)
 
 
 class ProtocolError(Exception):
@@ -44,7 +51,8 @@ _HEADER_NAMES = (b":path", b":method", b"content-type", b"grpc-encoding")
 
 
 class Listener(Protocol):
-    def open_stream(self, stream_id: int, headers: Headers) -> None: ...
+    def open_stream(self, stream_id: int, headers: Headers | None) -> None:
+        """`headers` is None if they exceed the limit."""
 
     def receive_data(self, stream_id: int, data: bytearray, is_last: bool) -> None: ...
 
@@ -67,10 +75,29 @@ def encode_headers(headers: dict[str, str]) -> bytes:
     return encoder.encode([hpack.NeverIndexedHeaderTuple(*item) for item in headers.items()], False)
 
 
+def _extract_table_changes(block: bytes) -> bytes:
+    """Return a block that changes the dynamic table as `block` does, without decoding strings."""
+    view, parts, end = memoryview(block), [], 0
+    for _ in range(_FIELD_COUNT_MAX):
+        if (start := end) >= len(block):
+            return b"".join(parts)
+        first = block[start]  # its leading zeros select the representation: RFC 7541, section 6
+        prefix_bits = max(first.bit_length() - 1, 4)
+        index, byte_count = decode_integer(view[start:], prefix_bits)
+        end += byte_count
+        for _ in range(0 if prefix_bits in (5, 7) else 1 if index else 2):
+            end += sum(decode_integer(view[end:], 7))
+        if prefix_bits in (5, 6):
+            is_long = end - start > _INDEXED_FIELD_BYTES_MAX
+            parts.append(_EMPTYING_FIELD if is_long else block[start:end])
+    raise ProtocolError("too many header fields")
+
+
 class Session:
     def __init__(self, header_bytes_max: int) -> None:
         self.output = bytearray()  # the caller sends and clears it
-        self._decoder = hpack.Decoder(header_bytes_max)
+        self._header_bytes_max = header_bytes_max
+        self._decoder = hpack.Decoder(header_bytes_max + _FIELD_OVERHEAD_BYTES * _FIELD_COUNT_MAX)
         self._headers: dict[bytes, Headers] = {}  # by block, while the dynamic table is the same
         self._incomplete_headers: tuple[int, int, bytearray] | None = None  # stream, flags, block
         self._windows = _Windows(_DEFAULT_WINDOW_BYTES)
@@ -172,7 +199,7 @@ class Session:
             self._incomplete_headers[2].extend(part)
         first_id, first_flags, block = self._incomplete_headers
         is_valid_id = stream_id == first_id and stream_id % 2
-        if not is_valid_id or len(block) > self._decoder.max_header_list_size:
+        if not is_valid_id or len(block) > _BLOCK_BYTES_MAX + self._header_bytes_max:
             raise ProtocolError("invalid header block")
         if not flags & _END_HEADERS:
             return
@@ -187,20 +214,34 @@ class Session:
         if first_flags & _END_STREAM:
             listener.receive_data(stream_id, bytearray(), True)
 
-    def _decode_headers(self, block: bytes) -> Headers:
+    def _decode_headers(self, block: bytes) -> Headers | None:
         if (headers := self._headers.get(block)) is None:
             try:
-                values = dict(self._decoder.decode(block, raw=True))
+                headers = self._decode_block(block)
             except hpack.HPACKError:
                 raise ProtocolError("invalid HPACK") from None
-            headers = Headers(*[values.get(name, b"") for name in _HEADER_NAMES])
             # A block of one-byte indices, as a client's repeated call has, changes no table.
-            is_indexed = bool(block) and min(block) > 0x80 and max(block) < 0xFF
+            is_indexed = headers and block and min(block) > 0x80 and max(block) < 0xFF
             if not is_indexed or len(self._headers) >= _CACHED_BLOCK_COUNT_MAX:
                 self._headers.clear()
-            if is_indexed:
+            if is_indexed and headers:
                 self._headers[block] = headers
         return headers
+
+    def _decode_block(self, block: bytes) -> Headers | None:
+        if len(block) > self._header_bytes_max:  # the other streams still need the table
+            changes = _extract_table_changes(block)
+            if len(changes) > self._header_bytes_max + 2 * _INDEXED_FIELD_BYTES_MAX:
+                raise ProtocolError("too many changes of the header table")
+            self._decoder.decode(changes, raw=True)
+            return None
+        fields = list(self._decoder.decode(block, raw=True))
+        byte_count = sum([len(name) + len(value) + _FIELD_OVERHEAD_BYTES for name, value in fields])
+        if byte_count > self._header_bytes_max:
+            return None
+        values = dict(fields)
+        path, method, content_type, encoding = (values.get(name, b"") for name in _HEADER_NAMES)
+        return Headers(path, method, content_type, encoding)
 
     def _count_received_bytes(self, stream_id: int, byte_count: int) -> None:
         for window_id, windows in ((0, self._windows), (stream_id, self._streams.get(stream_id))):

@@ -97,12 +97,15 @@ def _create_message_types() -> dict[str, Any]:
     return message_factory.GetMessages([file], descriptor_pool.DescriptorPool())
 
 
-def scan_fields(descriptor: Any, content: memoryview) -> Iterator[int]:
-    """Yield the bytes of packed integers in each field, nested ones too. Raise `DecodeError`."""
+def scan_fields(descriptor: Any, content: memoryview) -> Iterator[tuple[int, int]]:
+    """Yield the bytes of packed integers, and of text, in each field, nested ones too.
+
+    Raise `DecodeError` if `content` is invalid.
+    """
     end = 0
     while end < len(content):
         tag, end = _read_varint(content, end)
-        (number, wire_type), packed_bytes = divmod(tag, 8), 0
+        (number, wire_type), packed_bytes, text_bytes = divmod(tag, 8), 0, 0
         if wire_type == _VARINT:
             _, end = _read_varint(content, end)
         elif wire_type == _LENGTH_DELIMITED:
@@ -113,11 +116,13 @@ def scan_fields(descriptor: Any, content: memoryview) -> Iterator[int]:
                 yield from scan_fields(field.message_type, content[start:end])
             elif field and field.type in _INTEGER_TYPES:
                 packed_bytes = len(content[start:end])
+            elif field and field.type == _Field.TYPE_STRING:
+                text_bytes = len(content[start:end])
         elif wire_type in _FIXED_BYTES:
             end += _FIXED_BYTES[wire_type]
         else:
             raise DecodeError(f"unknown wire type {wire_type}")
-        yield packed_bytes
+        yield packed_bytes, text_bytes
 
 
 def find_request_names(content: memoryview) -> tuple[str, str]:

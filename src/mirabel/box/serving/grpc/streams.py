@@ -20,6 +20,7 @@ ENCODINGS = ("identity", "deflate", "gzip")
 
 _EVICTION_ATTEMPT_COUNT = 8
 _EVICTION_ERROR = HttpError(503, "refused: connections (the box has closed this idle stream)")
+_UNREAD_ERROR = HttpError(503, "the connection has ended before the client read this response")
 # A client that does not speak gRPC ignores `grpc-status`, so these are sent as the HTTP status.
 _NOT_GRPC_STATUSES = (405, 415)
 _PREFIX_BYTES = 5  # a message's compression flag and length
@@ -164,6 +165,13 @@ class Stream:
     def evict(self) -> None:
         self.end_input(_EVICTION_ERROR)
         self._transport.flush()
+
+    def abandon_output(self) -> None:
+        """End the call with a status, which flow control does not hold, as its connection ends."""
+        self._pool.unsent_bytes -= len(self._output)
+        self._output.clear()
+        self._set_error(_UNREAD_ERROR)
+        self.end_input()
 
     def close(self) -> None:
         """Cancel the call, whose client does not read its responses."""

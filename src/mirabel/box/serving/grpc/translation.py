@@ -13,6 +13,7 @@ from google.protobuf.message import DecodeError
 
 from mirabel.box.serving.grpc.messages import MESSAGE_TYPES, scan_fields
 from mirabel.box.serving.http import Body, HttpError
+from mirabel.box.serving.inputs import JSON_STEP_BYTES
 from mirabel.box.serving.jobs import Steps
 
 STREAMING_METHOD = "ModelStreamInfer"
@@ -54,9 +55,15 @@ def parse_message(method: str, content: Body) -> Steps[Any]:
 
 def _wait_for_parsing_time(name: str, content: memoryview) -> Steps[None]:
     """Parsing cannot be interrupted, and millions of fields or integers take 0.1 to 0.2 s."""
-    duration_s = _BYTE_S * len(content)
-    for count, packed_bytes in enumerate(scan_fields(MESSAGE_TYPES[name].DESCRIPTOR, content), 1):
+    duration_s, total_text_bytes = _BYTE_S * len(content), 0
+    fields = scan_fields(MESSAGE_TYPES[name].DESCRIPTOR, content)
+    for count, (packed_bytes, text_bytes) in enumerate(fields, 1):
         duration_s += _PACKED_BYTE_S * packed_bytes
+        # JSON would take up to six times as much, only to exceed the handler's lower limit.
+        if (total_text_bytes := total_text_bytes + text_bytes) > _UNSCANNED_BYTES_MAX:
+            raise HttpError(
+                413, f"the text outside the input's data exceeds {JSON_STEP_BYTES} bytes"
+            )
         if count > _FIELD_COUNT_MAX:
             raise _create_count_error()
         if count % _STEP_FIELD_COUNT == 0:
