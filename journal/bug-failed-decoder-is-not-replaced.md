@@ -1,6 +1,6 @@
 # A dead decoder was not replaced, and a stopped one held a batch for 5 s
 
-**Found by** a review of the workers (a model).
+**Found by** the developers of that code (a model), who listed it as a known issue.
 
 **Symptom.** After a decoder's death its worker decoded with the GIL until the box restarted. A stopped decoder made its batch 5 s late.
 

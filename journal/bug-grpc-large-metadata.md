@@ -6,7 +6,6 @@
 
 **Cause.** The box advertised frames of 1 MiB, but allowed that only for DATA.
 
-**Fix.** It applies to all frames but SETTINGS. Metadata over `header_bytes_max` still ends the connection: HPACK's
-state would be lost without decoding it, which is slow in Python.
+**Fix.** It applies to all frames but SETTINGS.
 
 **Test.** `tests/box/serving/test_grpc_isolation.py`: `test_metadata_may_fill_header_bytes_max`.

@@ -1,6 +1,6 @@
 # One call's oversized metadata ended a whole gRPC connection
 
-**Found by** a review of the gRPC connection (a model).
+**Found by** the developers of that code (a model), who listed it as a known issue.
 
 **Symptom.** Metadata over `header_bytes_max` ended every call of the connection.
 

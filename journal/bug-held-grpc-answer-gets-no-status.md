@@ -1,6 +1,6 @@
 # An answer that flow control held got no status in a drain
 
-**Found by** a review of the gRPC connection (a model).
+**Found by** the developers of that code (a model), who listed it as a known issue.
 
 **Symptom.** The connection ended with GOAWAY, and the call with nothing.
 

@@ -268,3 +268,14 @@ def test_long_grpc_string_is_refused_before_it_is_translated():
     except HttpError:
         is_refused = True
     assert is_refused
+
+
+def test_memory_limit_spares_a_connection_whose_time_slice_has_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.grpc.connection._TIME_SLICE_S", 0.0)
+    with run_server_process(tmp_path, grpc=True, buffered_bytes_max=50_000) as server:
+        client = StreamClient(server)
+        healthy = client.open_stream()
+        with server.pause(0):
+            large = client.open_stream(encode_message("", 100)[:-1])
+        assert b"refused: memory" in client.read_headers(large)[b"grpc-message"]
+        assert client.is_answered(healthy)

@@ -124,10 +124,13 @@ class GrpcConnection(Connection):
     def release_input(self, error: HttpError) -> None:
         """Other clients may share the connection, so only the oldest incomplete call ends."""
         stream = next((stream for stream in self._receiving_streams if stream.input), None)
-        if stream is None:
-            self.refuse(error)
-        else:
+        if stream is not None:
             self._end_incomplete_call(stream, error)
+        elif self._is_paused and self._parse_step(time.monotonic()):  # the caller tries again
+            self._account_input()
+            self.flush()
+        else:
+            self.refuse(error)
 
     def close_if_idle(self, since_s: float) -> bool:
         if self.read_at_s > since_s or self.blocked_streams:
@@ -197,20 +200,29 @@ class GrpcConnection(Connection):
     def _handle_requests(self, now_s: float) -> None:
         # The kernel stamps only the newest bytes of a read, so a shared connection is read at once.
         self._pool.waited_on_at_s, slice_end_s = now_s, now_s + _TIME_SLICE_S
-        try:
-            while not self._is_closing and (self._start_call(now_s) or self._read_frame(now_s)):
-                has_input = self._reader.buffer or self._unparsed_stream
-                if has_input and time.monotonic() > slice_end_s:
-                    self._is_paused = True
-                    self._pool.loop.defer(self._resume)
-                    break
-        except http2.ProtocolError:
-            self._error_code = http2.PROTOCOL_ERROR
-            self.refuse(HttpError(400, "malformed HTTP/2 frame"))
+        while self._parse_step(now_s):
+            has_input = self._reader.buffer or self._unparsed_stream
+            if has_input and time.monotonic() > slice_end_s:
+                self._is_paused = True
+                self._pool.loop.defer(self._resume)
+                break
         self.flush()
         if self._count_input_bytes() != self._buffered_bytes:
             self._account_input()
             self._pool.limit_buffered_bytes()
+
+    def _parse_step(self, now_s: float) -> bool:
+        """Handle one frame, or the data of the last. Return False if there was neither."""
+        if self._is_closing:
+            return False
+        try:
+            if self._unparsed_stream is None:
+                return self._read_frame(now_s)
+            self._start_call(now_s)
+        except http2.ProtocolError:
+            self._error_code = http2.PROTOCOL_ERROR
+            self.refuse(HttpError(400, "malformed HTTP/2 frame"))
+        return True
 
     def _read_frame(self, now_s: float) -> bool:
         """Return whether there was a complete frame."""
@@ -221,32 +233,31 @@ class GrpcConnection(Connection):
             self._transfer_started_at_s = math.inf
         return is_complete
 
-    def _start_call(self, now_s: float) -> bool:
-        """Return whether there was a complete message."""
+    def _start_call(self, now_s: float) -> None:
+        """Handle the next message of `_unparsed_stream`, if that is complete."""
         stream, self._unparsed_stream = self._unparsed_stream, None
         if stream is None or not stream.accepts_messages:
-            return False
+            return
         self._stream_input_bytes -= len(stream.input)
         try:
             message = stream.take_message(self._limits)
         except HttpError as error:
             stream.input.clear()
             self._end_input(stream, error)
-            return False
+            return
         self._stream_input_bytes += len(stream.input)
         if message is None:
             if stream.has_input_ended:
                 self._end_input(stream)
             elif stream.input:
                 self._receiving_streams.setdefault(stream, now_s)
-            return False
+            return
         self._receiving_streams.pop(stream, None)
         if stream.accepts_messages:
             self._unparsed_stream = stream
             self._stream_table.move_to_end(stream)
         arrival_s = self._arrivals_s[not (self._reader.buffer or stream.input)]
         Call(self._pool, self._engine, stream, arrival_s).start(*message)
-        return True
 
     def _compact_tables(self) -> None:
         """A `dict` keeps the memory of its largest size, which no total limit would count."""
