@@ -77,7 +77,8 @@ def encode_headers(headers: dict[str, str]) -> bytes:
 
 def _extract_table_changes(block: bytes) -> bytes:
     """Return a block that changes the dynamic table as `block` does, without decoding strings."""
-    view, parts, end = memoryview(block), [], 0
+    view, end = memoryview(block), 0
+    parts: list[bytes] = []
     for _ in range(_FIELD_COUNT_MAX):
         if (start := end) >= len(block):
             return b"".join(parts)
