@@ -22,7 +22,7 @@ With ResNet-18's scales, cohorts of 3, 8 and 32 left 39.0, 35.3 and 33.9% wrong,
 | --- | --- | --- |
 | Whom to invite | Uniformly: a stadium's 300 buses among 50,000 would send two updates. By actual score: all must train first, and most work is discarded | By expected score, weighted by the inverse probability. Groups are apart by variant, alarm and labels, so a small one is never sampled |
 | Who draws | The gateway, for each report; or the box, from published thresholds | The box. The directive is then the same for all, a box with a new alarm starts without a round trip, and the closer needs no record of invitations. A box already claims its own counts |
-| When the probability changes | Never after the first draw: 15,000 boxes that alarm within one tick would all be invited before any threshold exists. Only upwards: a cohort of 12 had 16 to 20 members, and one of 60 had 72 to 82 | Either way, but only by over a factor of 1.5. The draw stays fixed for the round, so the last probability is the true one |
+| When the probability changes | Never after the first draw: 15,000 boxes that alarm within one tick would all be invited before any threshold exists. Only upwards: a cohort of 12 had 16 to 20 members, and one of 60 had 72 to 82 | Either way, but only by over a factor of 1.25; with 1.5, all boxes could lag together by that much. The draw stays fixed for the round, so the last probability is the true one |
 | Labels of a box that waits | Full weight: a box's chance then grows as it waits, and its long-run share follows the square root of its rate, which skews a round to quiet buses. A quarter for each round: surging boxes had 81.1% of the weight for 84.3% of the requests | All are kept for training, with a tenth of their weight for each round |
 
 The tenth is not stored, so a box that restarted after 20 rounds of waiting was drawn for one round's labels and then claimed 21 times as many. A sampled update now always claims only what the draw weighed.

@@ -20,7 +20,7 @@ from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
 from mirabel.coordinator.fleet.access import AccessControl
-from mirabel.coordinator.fleet.batch_relay import BatchQueues
+from mirabel.coordinator.fleet.batch_relay import BatchQueues, is_full
 from mirabel.coordinator.fleet.gateways import GatewayTable
 from mirabel.coordinator.fleet.guidance import GuidanceService
 from mirabel.coordinator.fleet.registry import BoxRegistry
@@ -376,7 +376,8 @@ class Node:
             forwarded_batches=self._unforwarded.take_batches(peer_id),
         )
 
-    async def exchange_heartbeats(self, peer_id: str) -> Heartbeat | None:
+    async def exchange_heartbeats(self, peer_id: str) -> bool:
+        """Return whether the peer replied, and more reports may wait in either direction."""
         heartbeat = self.create_heartbeat()
         is_reachable = peer_id not in heartbeat.unreachable_ids
         # Reports wait only for a reply that is due soon, since an old one would pass for new.
@@ -389,18 +390,18 @@ class Node:
         self.monitor.observe_replica(peer_id, reply.status if reply else None)
         if reply is not None:
             self.observe_heartbeat(reply)
-        return reply
+        return reply is not None and (is_full(heartbeat) or is_full(reply))
 
     async def refresh_heartbeats(self) -> None:
         peer_ids = [key for key, state in self.peers.states.items() if state.heartbeat]
         await asyncio.gather(*map(self.exchange_heartbeats, peer_ids))
 
     async def send_heartbeats(self, peer_id: str) -> None:
-        """Exchange heartbeats with one peer forever, and at once when the head changes."""
+        """Exchange heartbeats with one peer forever, and at once for a new head or a backlog."""
         while True:
             head = self.replica.view.head
-            await self.exchange_heartbeats(peer_id)
-            await self.replica.view.wait_for_change(head, HEARTBEAT_INTERVAL_S)
+            if not await self.exchange_heartbeats(peer_id):
+                await self.replica.view.wait_for_change(head, HEARTBEAT_INTERVAL_S)
 
     async def copy_last_reports(self, peer_id: str) -> None:
         """Learn of the boxes that the peer has heard from, once it has answered a heartbeat."""
