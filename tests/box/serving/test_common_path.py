@@ -1,5 +1,6 @@
 """Repeated requests and small label posts skip the general parser, with the same results."""
 
+import contextlib
 import socket
 import time
 from unittest.mock import Mock
@@ -14,7 +15,15 @@ from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import TaskSpec
+from tests.support.box_tls import (
+    ALERT,
+    APPLICATION_DATA,
+    CLOSE_NOTIFY,
+    RecordClient,
+    create_tls_settings,
+)
 from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
+from tests.support.waiting import wait_until
 
 SEATS = TaskSpec("seats", 7)
 LABEL_OUTPUT = [{"name": "label"}]
@@ -41,8 +50,13 @@ def test_cameras_that_alternate_are_parsed_once_each(tmp_path, monkeypatch):
         assert names == ["door0", "door1", "door2"]
 
 
-@pytest.mark.parametrize("device", ["native", "metered"])
-def test_repeated_requests_need_no_parser_and_get_their_own_answers(tmp_path, monkeypatch, device):
+@pytest.mark.parametrize(
+    ("device", "has_tls"), [("native", False), ("metered", False), ("metered", True)]
+)
+def test_repeated_requests_need_no_parser_and_get_their_own_answers(
+    tmp_path, monkeypatch, device, has_tls
+):
+    settings, context = create_tls_settings(tmp_path) if has_tls else ({}, None)
     handle_input = Connection.handle_input
 
     def fail_after_warm_up(*arguments):
@@ -61,12 +75,35 @@ def test_repeated_requests_need_no_parser_and_get_their_own_answers(tmp_path, mo
             np.testing.assert_allclose(document["outputs"][1]["data"], expected, atol=1e-5)
 
     monkeypatch.setattr(Connection, "handle_input", fail_after_warm_up)
-    with run_server_process(tmp_path, device=device, deadline_ms=20_000) as server:
-        clients = [server.connect() for _ in range(70)]
+    with run_server_process(tmp_path, device=device, deadline_ms=20_000, **settings) as server:
+        clients = [server.connect(context) for _ in range(70)]
         exchange_requests(0)
         (tmp_path / "warm").touch()
         exchange_requests(1)
         assert server.shared_state.offered[0] == 140
+
+
+@pytest.mark.parametrize(
+    ("ending", "answer_count"), [("close_notify", 2), ("pipeline", 3), ("forgery", 1)]
+)
+def test_tls_records_after_a_repeated_request_keep_their_effect(tmp_path, ending, answer_count):
+    settings, context = create_tls_settings(tmp_path)
+    request = encode_inference(create_images(1))
+    with (
+        run_server_process(tmp_path, deadline_ms=20_000, **settings) as server,
+        contextlib.closing(RecordClient(server.port, context)) as client,
+    ):
+        client.socket.sendall(client.encrypt_record(APPLICATION_DATA, request))
+        wait_until(lambda: server.shared_state.offered[0] and not server.shared_state.backlog[0])
+        records = client.encrypt_record(APPLICATION_DATA, request)
+        if ending == "pipeline":
+            records += client.encrypt_record(APPLICATION_DATA, request)
+        records += client.encrypt_record(ALERT, CLOSE_NOTIFY)
+        if ending == "forgery":
+            records = records[:-16] + bytes(16)
+        client.socket.sendall(records)
+        assert client.read_to_end().count(b"HTTP/1.1 200") == answer_count
+        assert "connection_failed" not in server.read_log()
 
 
 def test_repeated_request_still_closes_its_connection_or_pins_its_version(tmp_path):

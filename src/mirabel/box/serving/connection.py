@@ -76,9 +76,10 @@ class Connection:
     def __init__(self, pool: "ConnectionPool", client: socket.socket) -> None:
         self._pool = pool
         self.socket = client
-        # It has no TLS, no unparsed input, no queued output, and at most one unsent reply.
+        # It has no handshake, no unparsed input, no queued output, and at most one unsent reply.
         self.is_plain = False
         self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
+        self.has_tls = self._tls is not None
         self._reader = RequestReader(pool.heads)
         self.replies: list[Reply] = []  # those that are unsent, in the order of the requests
         self._versioned_reply_ids: set[int] = set()  # of those that are complete and name a version
@@ -138,9 +139,17 @@ class Connection:
 
     @_close_on_exception
     def handle_input(
-        self, data: bytes, ancillary: list[tuple[int, int, bytes]], mask: int, read_at_s: float
+        self,
+        data: bytes,
+        ancillary: list[tuple[int, int, bytes]],
+        mask: int,
+        read_at_s: float,
+        plaintext: bytes | None = None,
     ) -> None:
-        """Handle the result of one `recvmsg` of up to `READ_BYTES`, begun after `read_at_s`."""
+        """Handle the result of one `recvmsg` of up to `READ_BYTES`, begun after `read_at_s`.
+
+        `plaintext` is the result of `decrypt_input(data)`, if the caller has called that.
+        """
         pool, previous_read_s, self.is_plain = self._pool, self.read_at_s, False
         loop, is_drained = pool.loop, len(data) < READ_BYTES
         if not data:
@@ -159,7 +168,7 @@ class Connection:
             if mask > READY_MASK or is_mask_old or self._unread_input:
                 arrival_s = exclude_fin(self.socket, arrival_s, now_s)
         if self._tls is not None:
-            data = self._decrypt_input(self._tls, data)
+            data = self.decrypt_input(data) if plaintext is None else plaintext
             if self._is_closed:
                 return
             if self._tls.has_input_ended:  # the timestamp is that of the close_notify
@@ -180,7 +189,9 @@ class Connection:
         if not is_drained:
             self._defer_read()
         is_busy = self._output or self._is_paused or self._is_closing or self._reader.is_incomplete
-        self.is_plain = is_drained and len(self.replies) < 2 and not (is_busy or self._tls)
+        if tls := self._tls:
+            is_busy = is_busy or tls.awaits_hello or tls.has_input_ended or tls.handshake_bytes > 0
+        self.is_plain = is_drained and len(self.replies) < 2 and not is_busy
 
     def _defer_read(self) -> None:
         """A backlog may hold many requests, so it does not wait for a poll after each read."""
@@ -200,12 +211,9 @@ class Connection:
     def send_reply(self, reply: PendingReply, content: bytes, has_version: bool = True) -> bool:
         """Complete `reply`. Return False if it is part of a pipeline, which then needs `flush`."""
         if self.is_plain:
-            try:
-                if not (content := content[self.socket.send(content) :]):
-                    self.replies.clear()
-                    return True
-            except OSError:
-                pass  # `flush` meets it again
+            self.replies.clear()
+            self.send_complete_reply(content, has_version)
+            return True
         self.has_unsent_version |= has_version
         reply.content = content
         if len(self.replies) > 1 or self._is_closing:
@@ -213,15 +221,20 @@ class Connection:
         self.flush()
         return True
 
-    def send_complete_reply(self, content: bytes) -> None:
-        """Answer the only request of a plain connection, with a reply that names no version."""
+    def send_complete_reply(self, content: bytes, has_version: bool = False) -> None:
+        """Answer the only request of a plain connection, which has no entry in `replies`."""
         try:
+            if self._tls is not None:
+                content = self._tls.encrypt(content)
             if not (content := content[self.socket.send(content) :]):
                 return
+        except ssl.SSLError:  # as in `_send_plaintext`
+            self.close()
+            return
         except OSError:
-            pass  # `flush` meets it again
-        self.replies.append(content)
-        self.flush()
+            pass  # `_send_output` meets it again
+        self.has_unsent_version = has_version
+        self._send_output(content)
 
     def get_reply_index(self) -> int:
         """Return the index of the reply to the request that is being handled."""
@@ -374,7 +387,10 @@ class Connection:
         self._is_closing |= not self._keeps_alive
         self._resume()
 
-    def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
+    def decrypt_input(self, data: bytes) -> bytes:
+        """Return the plaintext. An error, or the end of the input, resets `is_plain`."""
+        if (tls := self._tls) is None:
+            return data
         was_in_handshake = bool(tls.handshake_bytes)
         try:
             plaintext = tls.decrypt(data)
@@ -386,9 +402,10 @@ class Connection:
             self._transfer_started_at_s = math.inf
             self._account_input()
         if tls.has_input_ended:  # the next read ends the connection, after these requests
+            self.is_plain = False
             self._pool.loop.rearm(self.socket.fileno())
         if handshake := tls.take_output():
-            self._pool.waited_on_at_s = self.read_at_s
+            self._pool.waited_on_at_s = time.monotonic()
             self._send_output(handshake)
         return plaintext
 

@@ -46,10 +46,12 @@ class Intake:
             except OSError:
                 break  # the connection's own read meets it again, or the end of its input
             events.popleft()
-            match = None
-            for template in templates.get(len(data), ()) if len(data) < READ_BYTES else ():
-                if match := template.match_body(data):
-                    break
+            match, text = None, None
+            if len(data) < READ_BYTES:
+                text = connection.decrypt_input(data) if connection.has_tls else data
+                for template in templates.get(len(text), ()) if connection.is_plain else ():
+                    if match := template.match_body(text):
+                        break
             if match and ancillary:
                 seconds, nanoseconds = TIMESPEC.unpack(ancillary[0][2])
                 arrival_s = seconds + nanoseconds * 1e-9 - clock.timestamp_offset_s
@@ -79,7 +81,7 @@ class Intake:
                     exchanges.append(exchange)
                     continue
             self._admit_requests(exchanges)
-            connection.handle_input(data, ancillary, mask, now_s)
+            connection.handle_input(data, ancillary, mask, now_s, text)
             return True
         return self._admit_requests(exchanges)
 
@@ -102,16 +104,16 @@ class Intake:
             except OSError:
                 break
             events.popleft()
-            for template in templates.get(len(data), ()) if len(data) < READ_BYTES else ():
-                if data.startswith(template.suffix, template.id_end) and data.startswith(
-                    template.prefix
-                ):
-                    kind = template.kind
-                    break
-            else:
-                kind = None
+            kind, text = None, None
+            if len(data) < READ_BYTES:
+                text = connection.decrypt_input(data) if connection.has_tls else data
+                for template in templates.get(len(text), ()) if connection.is_plain else ():
+                    has_suffix = text.startswith(template.suffix, template.id_end)
+                    if has_suffix and text.startswith(template.prefix):
+                        kind = template.kind
+                        break
             if kind is None or kind.route is None or not ancillary:
-                connection.handle_input(data, ancillary, mask, now_s)
+                connection.handle_input(data, ancillary, mask, now_s, text)
                 break
             connection.read_at_s = now_s
             connection.send_complete_reply(reply)

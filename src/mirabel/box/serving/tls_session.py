@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import ssl
 
+# A `MemoryBIO` keeps the memory of its largest content, so it gets this much at a time.
 _RECORD_BYTES_MAX = 16 << 10
 _RETRY_REQUEST_RANDOM = hashlib.sha256(b"HelloRetryRequest").digest()  # RFC 8446, 4.1.3
 
@@ -20,28 +21,30 @@ class TlsSession:
 
     def decrypt(self, ciphertext: bytes) -> bytes:
         """Return the available plaintext or raise `ssl.SSLError`. Send `take_output()` next."""
-        records = []
-        for part in _split_records(ciphertext):
-            self._incoming.write(part)
+        records, incoming, offset = [], self._incoming, 0
+        while offset < len(ciphertext) and not self.has_input_ended:
+            offset += incoming.write(ciphertext[offset : offset + _RECORD_BYTES_MAX])
             try:
-                while record := self._session.read(_RECORD_BYTES_MAX):
-                    records.append(record)
+                # OpenSSL takes one record at a time, so an empty buffer leaves nothing to read.
+                while incoming.pending and not self.has_input_ended:
+                    records.append(record := self._session.read(_RECORD_BYTES_MAX))
+                    self.has_input_ended = not record
             except ssl.SSLWantReadError:
-                continue
-            except ssl.SSLZeroReturnError:
                 pass
-            self.has_input_ended = True
-            break
-        self._is_established = self._is_established or bool(records or self._session.version())
-        self.handshake_bytes = 0 if self._is_established else self.handshake_bytes + len(ciphertext)
+            except ssl.SSLZeroReturnError:
+                self.has_input_ended = True
+        if not self._is_established:
+            self._is_established = bool(any(records) or self._session.version())
+            byte_count = self.handshake_bytes + len(ciphertext)
+            self.handshake_bytes = 0 if self._is_established else byte_count
         return b"".join(records)
 
     def encrypt(self, plaintext: bytes) -> bytes:
         """Return the ciphertext or raise `ssl.SSLError`."""
-        records = []
-        for part in _split_records(plaintext):
-            self._session.write(part)
-            records.append(self.take_output())
+        records, offset = [], 0
+        while offset < len(plaintext):
+            offset += self._session.write(plaintext[offset : offset + _RECORD_BYTES_MAX])
+            records.append(self._outgoing.read())
         return b"".join(records)
 
     def take_output(self) -> bytes:
@@ -56,9 +59,3 @@ class TlsSession:
         with contextlib.suppress(ssl.SSLError):
             self._session.unwrap()
         return self.take_output()
-
-
-def _split_records(data: bytes) -> list[bytes]:
-    """A `MemoryBIO` keeps the memory of its largest content, so it gets one record at a time."""
-    starts = range(0, len(data), _RECORD_BYTES_MAX)
-    return [data[start : start + _RECORD_BYTES_MAX] for start in starts]
