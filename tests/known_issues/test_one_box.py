@@ -6,13 +6,12 @@ import socket
 import time
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 
 from tests.box.serving.test_connection_isolation import REQUEST, LocalPool
 from tests.scheduling.test_workers import ROW_S, create_core
 from tests.support.known_issues import mark_known_issue
-from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
+from tests.support.scheduling import DEADLINE_S
 from tests.support.serving import (
     create_images,
     encode_inference,
@@ -23,28 +22,6 @@ from tests.support.serving import (
 def require(condition, message):
     if not condition:
         pytest.fail(message)
-
-
-@mark_known_issue("load shedding takes withheld CPU time for an overload of other boxes")
-def test_stalls_that_the_margin_covers_shed_no_load():
-    """A tenth of the time is withheld, at random moments and for 8 ms each."""
-    starts_s, waits_s = np.sort([0, *np.random.default_rng(0).uniform(0, 20, 250)]), [0.0]
-
-    def get_resume_time(time_s):
-        resume_s = max(time_s, starts_s[starts_s.searchsorted(time_s, "right") - 1] + 0.008)
-        waits_s[0] += resume_s - time_s
-        return resume_s
-
-    def measure_queue_wait():
-        wait_s, waits_s[0] = waits_s[0], 0.0
-        return wait_s
-
-    def set_limit(server, now_s):
-        server.core.host.crowded_wait_s = 0.001
-        server.core.host.measure_queue_wait = measure_queue_wait
-
-    options = {"target_latency_ms": 90, "get_resume_time": get_resume_time, "on_tick": set_limit}
-    assert simulate_box(*draw_arrivals((20,), 20), **options).get_refused_fraction() < 0.005
 
 
 @mark_known_issue("a box with several workers never postpones a batch for its input")

@@ -1,6 +1,8 @@
+import numpy as np
 import pytest
 
 from mirabel.scheduling.host import HostModel
+from tests.support.scheduling import draw_arrivals, simulate_box
 
 
 def create_host(stalls_s, now_s, is_shared=False, queued_s=0.0):
@@ -53,3 +55,36 @@ def test_one_late_timer_after_an_idle_period_does_not_make_the_host_crowded(late
     host = HostModel(0.02, 0.15, True, lambda: 0.1)
     host.crowded_wait_s = 0.002
     assert host.record_lateness(lateness_s, 10.0) == pytest.approx(crowding)
+
+
+def test_stalls_that_the_margin_covers_shed_no_load():
+    """A tenth of the time is withheld, at random moments and for 8 ms each. A fifth is idle."""
+    starts_s, waits_s = np.sort([0, *np.random.default_rng(0).uniform(0, 20, 250)]), [0.0]
+
+    def get_resume_time(time_s):
+        resume_s = max(time_s, starts_s[starts_s.searchsorted(time_s, "right") - 1] + 0.008)
+        waits_s[0] += resume_s - time_s
+        return resume_s
+
+    def measure_queue_wait():
+        wait_s, waits_s[0] = waits_s[0], 0.0
+        return wait_s
+
+    def set_limit(server, now_s):
+        server.core.host.crowded_wait_s = 0.001
+        server.core.host.measure_queue_wait = measure_queue_wait
+        server.core.host.measure_spare_fraction = lambda: 0.2
+
+    options = {"target_latency_ms": 90, "get_resume_time": get_resume_time, "on_tick": set_limit}
+    assert simulate_box(*draw_arrivals((20,), 20), **options).get_refused_fraction() < 0.005
+
+
+@pytest.mark.parametrize(
+    ("wait_s", "spare_fraction", "is_crowded"),
+    [(0.004, 0.02, True), (0.004, 0.2, False), (0.02, 0.2, True)],
+)
+def test_spare_time_excuses_waits_unless_all_are_long(wait_s, spare_fraction, is_crowded):
+    host = HostModel(0.02, 0.15, True, lambda: wait_s)
+    host.crowded_wait_s, host.measure_spare_fraction = 0.002, lambda: spare_fraction
+    crowdings = [host.record_lateness(wait_s, 0.1 * index) for index in range(20)]
+    assert (crowdings[-1] > 1) == is_crowded

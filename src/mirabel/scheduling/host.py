@@ -19,6 +19,10 @@ _SPARSE_GAP_FRACTION = 0.75  # denser stops each add a guard, and leave no time 
 _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
 _CROWDING_TIME_CONSTANT_S = 0.5
 _CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
+# While this part of the cores is spare, waits come from stalls or bursts, which shedding cannot
+# prevent. They then count only so much, so that a box sheds only if nearly all of them are long.
+_SPARE_FRACTION_MIN, _SPARE_CROWDING_FACTOR = 0.06, 0.25
+_SPARE_INTERVAL_S = 0.3  # the kernel counts in ticks of 10 ms
 _READING_COUNT = 8  # one wait can be reported several times
 
 
@@ -48,6 +52,9 @@ class HostModel:
         self.is_contended = self.is_stopping = False
         self.has_recent_stop = False  # even a single one, which a shared host's margin ignores
         self.crowded_wait_s = math.inf  # the mean wait for a CPU on a host that is nearly full
+        # Returns the part of the cores' time since its last call that servers could have used.
+        self.measure_spare_fraction: Callable[[], float] = lambda: 0.0
+        self._has_spare_time, self._spare_measured_at_s = False, -math.inf
         self._crowding, self._woken_at_s = 0.0, -math.inf
         self._queue_waits = deque[tuple[float, float]](maxlen=_READING_COUNT)  # times and values
         self._deadline_s = deadline_s
@@ -74,7 +81,10 @@ class HostModel:
             self._was_queued = is_queued or wait_s > (end_s - start_s) / 2
 
     def record_lateness(self, lateness_s: float, now_s: float) -> float:
-        """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`."""
+        """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`.
+
+        A result above 1 is scaled down while the cores have spare time.
+        """
         sample = 0.0
         if lateness_s > self.crowded_wait_s:  # only the part in the run queue is due to the load
             wait_s = self._read_queue_wait(now_s - lateness_s, now_s)
@@ -82,7 +92,12 @@ class HostModel:
         elapsed_s, self._woken_at_s = min(now_s - self._woken_at_s, self._deadline_s / 2), now_s
         gain = elapsed_s / _CROWDING_TIME_CONSTANT_S
         self._crowding += gain * (min(sample, _CROWDING_MAX) - self._crowding)
-        return self._crowding
+        if self._crowding <= 1.0:
+            return self._crowding
+        if now_s - self._spare_measured_at_s > _SPARE_INTERVAL_S:
+            self._has_spare_time = self.measure_spare_fraction() > _SPARE_FRACTION_MIN
+            self._spare_measured_at_s = now_s
+        return self._crowding * (_SPARE_CROWDING_FACTOR if self._has_spare_time else 1.0)
 
     def update_margin(self, row_duration_s: float, now_s: float) -> None:
         """The margin always leaves an idle box the time for one row of `row_duration_s`."""

@@ -19,6 +19,7 @@ _PRELOADED_BYTES_MAX = 16 << 20
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _CROWDED_WAIT_S = 0.0015
+_STAT_BYTES_MAX = 1 << 16  # about 600 cores
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -89,6 +90,26 @@ def generate_queue_waits() -> Iterator[float]:
             previous_ns, total_ns = total_ns, int(os.pread(file.fileno(), 80, 0).split()[1])
             yield (total_ns - previous_ns) / 1e9
     yield from itertools.repeat(0.0)  # a kernel without CONFIG_SCHED_INFO
+
+
+def generate_spare_fractions() -> Iterator[float]:
+    """Yield the part of this thread's cores that was spare since the previous value.
+
+    That is their idle time and that of niced threads, such as trainers, which yield to a server.
+    """
+    cores, spare_ticks, total_ticks = {b"cpu%d" % core for core in os.sched_getaffinity(0)}, 0, 0
+    with contextlib.suppress(OSError), Path("/proc/stat").open("rb") as file:
+        while True:
+            text, previous = os.pread(file.fileno(), _STAT_BYTES_MAX, 0), (spare_ticks, total_ticks)
+            spare_ticks = total_ticks = 0
+            for line in text[: text.find(b"\nintr")].splitlines():
+                name, *fields = line.split()
+                if name in cores:  # user, nice, system, idle, iowait, irq, softirq and steal
+                    ticks = [*map(int, fields[:8])]
+                    spare_ticks += ticks[1] + ticks[3] + ticks[4]
+                    total_ticks += sum(ticks)
+            yield (spare_ticks - previous[0]) / max(total_ticks - previous[1], 1)
+    yield from itertools.repeat(0.0)
 
 
 def lock_mapped_memory() -> None:

@@ -32,6 +32,7 @@ from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     compute_crowded_wait,
     generate_queue_waits,
+    generate_spare_fractions,
     is_real_time,
     lock_mapped_memory,
     raise_priority,
@@ -318,6 +319,7 @@ class _Server:
             measure_wait = functools.partial(next, generate_queue_waits())
             core = ReplayCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
             core.host.crowded_wait_s = compute_crowded_wait()
+            core.host.measure_spare_fraction = functools.partial(next, generate_spare_fractions())
             core.has_backlog = self._frontend.has_backlog
             self._engine.start_serving(core)
 

@@ -162,6 +162,7 @@ def run_trainer(
     channel: TrainerChannel,
 ) -> None:
     """Train until the process is killed."""
+    os.nice(1)  # so that servers count its time as spare
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     device = NativeDevice()
     if config.device.kind == "metered":
