@@ -30,15 +30,20 @@ _PART_BYTES = 1 << 16
 _TENSORS_SUFFIX = "t"  # or a file and its own tensors could keep replacing one link
 
 
-def map_sealed_copy(path: Path, is_shared: bool = True) -> tuple[memoryview, str]:
+def map_sealed_copy(
+    path: Path, is_shared: bool = True, expected_digest: str | None = None
+) -> tuple[memoryview, str]:
     """Return the content of `path` and its digest. The kernel frees a copy with its last user.
 
     `mmap` and `munmap` of one copy take one kernel lock, in order of arrival. So a process of low
     priority must not share a copy that servers map and unmap: journal/whole-fleet.md.
+
+    With `expected_digest`, the file is hashed only once, whether or not it has a shared copy.
     """
     if is_shared:
-        digest = compute_file_digest(path)
-        if shared := _map_linked_copy(digest, -path.stat().st_size % _CACHE_LINE_BYTES):
+        digest = expected_digest or compute_file_digest(path)
+        shared = _map_linked_copy(digest, -path.stat().st_size % _CACHE_LINE_BYTES)
+        if shared and (not expected_digest or compute_file_digest(path) == digest):
             return shared, digest
     with path.open("rb") as file:
         if not (byte_count := os.fstat(file.fileno()).st_size):

@@ -6,6 +6,7 @@ or carries a checksum, which exposes a torn or reordered write on any CPU archit
 """
 
 import contextlib
+import functools
 import logging
 import mmap
 import os
@@ -77,6 +78,18 @@ class LabelFlush(NamedTuple):
 
     time_s: float
     end: LogPosition
+
+
+@functools.lru_cache(1)
+def _decode_announcement(content: bytes) -> Announcement | None:
+    version, variant, mask_bytes = _VERSION_FORMAT.unpack_from(content)
+    mask = int.from_bytes(mask_bytes, "little")
+    path, stable_path = os.fsdecode(content[_VERSION_FORMAT.size :]).split("\0")
+    cameras = tuple(camera for camera in range(mask.bit_length()) if mask >> camera & 1)
+    announcement = Announcement(
+        version, Path(path), variant, Path(stable_path) if cameras else None, cameras
+    )
+    return announcement if version else None
 
 
 def _allocate_counters(count: int) -> "memoryview[int]":
@@ -319,15 +332,7 @@ class SharedState:
         return time.monotonic() < self._label_id_warning_end_s[0]
 
     def get_announcement(self) -> Announcement | None:
-        content = self._announcement.read()
-        version, variant, mask_bytes = _VERSION_FORMAT.unpack_from(content)
-        mask = int.from_bytes(mask_bytes, "little")
-        path, stable_path = os.fsdecode(content[_VERSION_FORMAT.size :]).split("\0")
-        cameras = tuple(camera for camera in range(mask.bit_length()) if mask >> camera & 1)
-        announcement = Announcement(
-            version, Path(path), variant, Path(stable_path) if cameras else None, cameras
-        )
-        return announcement if version else None
+        return _decode_announcement(self._announcement.read())
 
     def record_load_failure(self, version: int, variant: int, error: str) -> None:
         failure = LoadFailure.from_error(version, variant, error)
@@ -345,6 +350,9 @@ class SharedState:
     def get_serving_version(self) -> int:
         """Return the version that the server answers with, or 0 if it has none."""
         return self._serving_model[0]
+
+    def get_last_swap(self) -> Swap:
+        return Swap._make(_SWAP_FORMAT.unpack(self._swaps.read()[-_SWAP_FORMAT.size :]))
 
     def list_swaps(self) -> list[Swap]:
         """Return the latest `SWAP_COUNT_MAX` swaps, oldest first. The boot is one, to version 0."""
@@ -393,7 +401,7 @@ class SharedState:
             labelled=tuple(self.labelled[tasks]),
             wrong=wrong,
             backlog=tuple(self.backlog[tasks]),
-            alarm_task_indices=tuple(np.flatnonzero(self.drift_alarms[tasks]).tolist()),
+            alarm_task_indices=tuple([i for i, x in enumerate(self.drift_alarms[tasks]) if x]),
         )
 
     def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> CameraExamples:

@@ -23,6 +23,7 @@ RAISED_DIRECTORY_FORMAT = 4
 Bytes = bytes | bytearray | memoryview
 
 _COPY_CHUNK_BYTES = 256 << 10
+_SECTOR_BYTES = 512
 
 
 def compute_digest(content: Bytes) -> str:
@@ -43,6 +44,17 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def link_durably(existing: Path, path: Path) -> None:
+    """Give the durable file `existing` the further name `path`."""
+    descriptor = os.open(existing, os.O_RDONLY)
+    try:
+        os.link(existing, path)
+        os.fsync(descriptor)  # its link count
+    finally:
+        os.close(descriptor)
+    sync_directory(path.parent)
 
 
 def create_directory(directory: Path) -> None:
@@ -83,6 +95,19 @@ def write_atomically(
     """
     with open_replacement(path, durable=durable, mode=mode) as file:
         file.write(content)
+
+
+def write_sector(path: Path, text: bytes) -> None:
+    """As `write_atomically`, with a sixth of its CPU time, for JSON that no other process reads.
+
+    Spaces pad `text` to one sector, which a disk overwrites whole or not at all.
+    """
+    content = text.ljust(_SECTOR_BYTES)
+    with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:  # noqa: PTH123
+        is_one_sector = os.fstat(file.fileno()).st_size == len(content) == _SECTOR_BYTES
+        if is_one_sector and file.write(content) == _SECTOR_BYTES:
+            return os.fdatasync(file.fileno())
+    return write_atomically(path, content)
 
 
 @contextlib.contextmanager

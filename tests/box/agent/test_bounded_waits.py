@@ -19,7 +19,7 @@ SIGNATURE = "0" * 32
     [
         "mirabel.box.agent.byte_budget.write_atomically",
         "mirabel.box.agent.swap_recorder.write_provisional_end",
-        "mirabel.box.agent.witness.write_atomically",
+        "mirabel.box.agent.witness.write_sector",
     ],
 )
 async def test_box_reports_while_its_disk_hangs(box, fleet, monkeypatch, caplog, target):

@@ -11,7 +11,7 @@ from mirabel.box.agent.round_machine import RoundMachine, UploadResult
 from mirabel.learning.aggregation.weighting import compute_score
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update, read_record
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.variants.selection import TrainingFocus, VariantSelector
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.cohorts import compute_group
 from mirabel.scheduling.demand import TaskGuidance
 from tests.box.agent.test_round_machine import BASE, create_checkpoint, create_directive
@@ -108,7 +108,7 @@ def test_box_that_surges_is_invited_within_the_round(machine):
 
 
 def test_newly_alarmed_box_trains_before_it_hears_again(machine, selector, monkeypatch):
-    monkeypatch.setattr(selector, "get_focus", lambda: TrainingFocus((20,)))
+    monkeypatch.setattr(selector, "_list_drift_scores", lambda: (20,))
     machine.observe_labels((10,), 10, 2.0)
     assert machine.get_job().stop_time_s is not None
 

@@ -18,7 +18,7 @@ from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
-from mirabel.learning.variants.selection import TrainingFocus, VariantSelector
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.scheduling.report_timing import PollPlanner
 from mirabel.wire.boxes import Directive, ModelPointer, UploadStatus
@@ -78,7 +78,7 @@ def test_checkpoint_of_a_late_trainer_is_uploaded_until_the_round_ends(machine):
 
 @pytest.mark.parametrize("is_alarmed", [False, True])
 def test_a_checkpoint_from_before_an_alarm_is_not_uploaded(machine, is_alarmed, monkeypatch):
-    monkeypatch.setattr(VariantSelector, "get_focus", lambda _: TrainingFocus((20, 0, 0)))
+    monkeypatch.setattr(VariantSelector, "_list_drift_scores", lambda _: (20, 0, 0))
     checkpoint = Checkpoint(CheckpointHeader(KEY, False, is_alarmed), b"1")
     (effect,) = machine.accept_checkpoint(checkpoint, 115.0)
     assert type(effect) is (StoreUpdate if is_alarmed else RecoverUpdate)

@@ -353,7 +353,7 @@ async def test_camera_leaves_its_variant_while_a_download_hangs(
         is_downloading.set()
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(ModelDownloader, "fetch_model", hang_download)
+    monkeypatch.setattr(ModelDownloader, "fetch_source", hang_download)
     fleet.commit_version()
     if has_reboot:
         await box.boot(version_floor_file=box.config.version_floor_file)

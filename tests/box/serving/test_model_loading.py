@@ -149,6 +149,16 @@ def test_corrupt_model_file_is_not_loaded(tmp_path, damaged_variant):
     assert finish_load(ModelLoader(model, state)) is None
 
 
+def test_version_with_an_unchanged_model_is_served_with_no_load(tmp_path):
+    with run_server_process(tmp_path) as server:
+        path = store_model(tmp_path, load_model(SPEC), 2)
+        for version in (2, 3):
+            server.shared_state.announce_model(version, path.with_name(f"{version}{path.name[1:]}"))
+            wait_until(lambda x=version: server.shared_state.get_serving_version() == x)
+            reply = server.send_request(encode_inference(create_images(1)))
+            assert reply.document["model_version"] == str(version)
+
+
 def test_stable_model_never_answers_beside_a_model_with_other_tasks(tmp_path):
     state = SharedState(model := load_model(SPEC))
     larger = model.replace_tasks((*SPEC.tasks[:2], TaskSpec("hazards", 4)))

@@ -1,7 +1,6 @@
 """How the agent's tasks wait for each other and for the disk."""
 
 import asyncio
-import contextlib
 import logging
 import os
 from collections.abc import Callable
@@ -27,9 +26,14 @@ class Signal:
         self._event.set()
 
     async def wait(self, timeout_s: float | None = None) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
+        if timeout_s is None:
+            await self._event.wait()
+        else:
+            timer = asyncio.get_running_loop().call_later(timeout_s, self._event.set)
+            try:
                 await self._event.wait()
+            finally:
+                timer.cancel()
         self._event.clear()
 
 

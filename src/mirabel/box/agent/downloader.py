@@ -4,10 +4,11 @@ import asyncio
 import logging
 
 from mirabel.box.agent.context import AgentContext
-from mirabel.box.agent.model_planner import DeltaChain, ModelPlanner
-from mirabel.box.storage.models import ModelFile, ModelStore
+from mirabel.box.agent.model_planner import ModelPlanner
+from mirabel.box.storage.models import ModelFile, ModelSource, ModelStore
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.exchange.variants import ModelPointer
 from mirabel.learning.model.model import MODEL_GROWTH_BYTES_MAX, InvalidModelError
 from mirabel.wire.client import RefusedError, UnavailableError
 
@@ -27,6 +28,7 @@ class ModelDownloader:
         self._planner = planner
         self._downloads: dict[str, bytearray] = {}
         self._complete_paths: set[str] = set()
+        self._pointers: dict[int, ModelPointer] = {}  # by version
         self._target: ModelFile | None = None
         self._timeout: asyncio.Timeout | None = None  # of the transfer in progress
         self._base_path = ""
@@ -59,14 +61,35 @@ class ModelDownloader:
 
     async def fetch_model(self, target: ModelFile) -> Bytes:
         """Return the verified content of `target`, rebuilt from a stored file if possible."""
-        path = f"/v1/models/{target.digest}"
-        if path not in self._downloads:
+        if source := await self.fetch_source(target):
             try:
-                if (rebuilt := await self._rebuild_model(target)) is not None:
-                    return rebuilt
-            except (RefusedError, InvalidModelError) as error:
+                return await self._context.disk.run(self._apply_deltas, source, target.digest)
+            except InvalidModelError as error:
                 logger.warning("delta_unusable", extra={"error": str(error)})
         return await self._download_verified(target.digest)
+
+    async def fetch_source(self, target: ModelFile) -> ModelSource | None:
+        """Return what rebuilds `target`, unverified, or `None` if it must be downloaded whole."""
+        path, newest, pointers = (
+            f"/v1/models/{target.digest}",
+            self._planner.pointer,
+            self._pointers,
+        )
+        if path in self._downloads:
+            return None
+        if newest is not None:
+            pointers[newest.version] = newest
+        try:
+            while isinstance(chain := self._planner.find_delta_chain(target, pointers), int):
+                pointers[chain] = await self._context.client.read_version(chain)
+            if chain is None:
+                return None
+            deltas = [await self._download_file(f"/v1/deltas/{x}") for x in chain.digests]
+        except RefusedError as error:
+            logger.warning("delta_unusable", extra={"error": str(error)})
+            self._downloads[path] = bytearray()
+            return None
+        return ModelSource(chain.base, deltas)
 
     async def fetch_base(self, digest: str) -> Bytes:
         """On a slow link this outlasts many versions, so a new target does not discard it."""
@@ -82,6 +105,7 @@ class ModelDownloader:
             path: content for path, content in self._downloads.items() if path == self._base_path
         }
         self._complete_paths &= {self._base_path}
+        self._pointers = {}
 
     async def _download_verified(self, digest: str) -> Bytes:
         content = await self._download_file(f"/v1/models/{digest}")
@@ -91,27 +115,16 @@ class ModelDownloader:
             raise UnavailableError(f"the download of model file {digest} fails its digest")
         return content
 
-    async def _rebuild_model(self, target: ModelFile) -> bytes | None:
-        newest = self._planner.pointer
-        pointers = {} if newest is None else {newest.version: newest}
-        while isinstance(chain := self._planner.find_delta_chain(target, pointers), int):
-            pointers[chain] = await self._context.client.read_version(chain)
-        if chain is None:
-            return None
-        deltas = [await self._download_file(f"/v1/deltas/{digest}") for digest in chain.digests]
-        return await self._context.disk.run(self._apply_deltas, chain, deltas, target.digest)
-
-    def _apply_deltas(self, chain: DeltaChain, deltas: list[bytearray], digest: str) -> bytes:
-        content = self._store.read_model(chain.base)
+    def _apply_deltas(self, source: ModelSource, digest: str) -> bytes:
+        base, deltas = source
+        content = self._store.read_model(base)
         if content is None:
-            raise InvalidModelError(f"the base {self._store.get_path(chain.base)} is corrupt")
+            raise InvalidModelError(f"the base {self._store.get_path(base)} is corrupt")
         model = self._context.model.read_architecture(content)
         for delta in deltas:
             content = apply_delta(model, content, delta)
         if compute_digest(content) != digest:
-            raise InvalidModelError(
-                f"the deltas from version {chain.base.version} fail digest {digest}"
-            )
+            raise InvalidModelError(f"the deltas from version {base.version} fail digest {digest}")
         return content
 
     async def _download_file(self, path: str) -> bytearray:

@@ -75,7 +75,7 @@ class DriftRecorder:
         inputs, announcement = selector.inputs, state.get_announcement()
         labelled = selector.alarms.list_labelled_tasks()
         label_alarm_times_s = [x for task, x in self._alarm_times_s.items() if task in labelled]
-        variant = state.list_swaps()[-1].variant
+        variant = state.get_last_swap().variant
         stable_cameras = announcement.stable_cameras if announcement else ()
         cameras = tuple(
             CameraStatus(

@@ -11,7 +11,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
@@ -23,6 +23,7 @@ from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.shared_state import Announcement
 from mirabel.box.storage.models import (
     ModelFile,
+    ModelSource,
     ModelStore,
     Selection,
     VersionFloor,
@@ -30,6 +31,7 @@ from mirabel.box.storage.models import (
 )
 from mirabel.box.storage.swap_log import read_periods
 from mirabel.box.storage.task_history import TaskHistory, read_task_history, write_task_history
+from mirabel.common.allocator import release_free_memory
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
@@ -49,6 +51,10 @@ _DEFERRAL_WINDOW_MAX_S = 15.0
 
 class _BudgetError(Exception):
     """`monthly_bytes_max` does not allow a download yet."""
+
+
+def _log_fetch(file: ModelFile) -> None:
+    logger.info("model_fetched", extra={"version": file.version, "variant": file.variant})
 
 
 class ModelInstaller:
@@ -75,6 +81,7 @@ class ModelInstaller:
         self._unfinished: tuple[Fetch, ModelPointer] | None = None
         self._deferral_end_s = 0.0
         self._has_write_failed = False
+        self._has_stored_version = False  # since the last `_repair_files`, which it makes needless
         self._invalid_model: LoadFailure | None = None  # until a later fetch succeeds
         self._loads = LoadMonitor(context.shared_state)
         self._read_failure_count = 0  # of the server and the trainer
@@ -88,7 +95,7 @@ class ModelInstaller:
 
     def find_load_failure(self) -> LoadFailure | None:
         failure = self._loads.find_failure(time.monotonic())
-        return (self._invalid_model if self.planner.plan_fetch() else None) or failure
+        return self._invalid_model if self._invalid_model and self.planner.plan_fetch() else failure
 
     def review_plan(self) -> None:
         """Call this after a directive. A waiting retry then starts at once."""
@@ -241,6 +248,9 @@ class ModelInstaller:
     async def _repair_files(self) -> None:
         """Replace the damaged files of the installed version. No new version may come."""
         planner, disk = self.planner, self._context.disk
+        was_stored, self._has_stored_version = self._has_stored_version, False
+        if was_stored and not self._is_damage_suspected:
+            return
         for file in sorted(planner.files & {planner.installed, *planner.candidates.values()}):
             if self._is_damage_suspected or await disk.run(self._store.is_incomplete, file):
                 self._downloader.select_target(file)
@@ -253,20 +263,76 @@ class ModelInstaller:
         file, planner = fetch.file, self.planner
         was_stored = file in planner.files
         self._downloader.select_target(file)
-        contents = {file: await self._fetch_unless_intact(file)}
+        sources = {file: await self._fetch_source(file)}
+        contents = {} if sources[file] else {file: await self._fetch_unless_intact(file)}
         if stable := planner.find_stable_file(fetch, pointer, time.monotonic()):
-            contents[stable] = await self._fetch_unless_intact(stable)
-        logger.info("model_fetched", extra={"version": file.version, "variant": file.variant})
-        if await self._store_contents(contents) and was_stored:
-            self._context.shared_state.record_repair()
+            sources[stable] = None if contents else await self._fetch_source(stable)
+        if not await self._derive_files(sources):
+            for item in sorted(sources.keys() - contents.keys(), reverse=True):
+                contents[item] = await self._fetch_unless_intact(item)
+            _log_fetch(file)
+            if await self._store_contents(contents) and was_stored:
+                self._context.shared_state.record_repair()
+            contents.clear()
+            release_free_memory()
         if planner.is_withdrawn(file):  # a boot without coverage would serve the newest file
-            await self._context.disk.run(self._store.delete_models, contents.keys() - planner.files)
+            await self._context.disk.run(self._store.delete_models, sources.keys() - planner.files)
             raise ModelWithdrawnError
         planner.finish_fetch(fetch)
+        self._has_stored_version |= not (fetch.is_candidate or was_stored)
         if stable:
             # `review_choice` would not do this for a version that is no longer the newest.
             planner.selector.start_model(pointer, file.variant, time.monotonic())
             planner.finish_fetch(Fetch(stable, True))
+
+    async def _fetch_source(self, file: ModelFile) -> ModelSource | None:
+        if file in self.planner.files or self._has_write_failed:
+            return None
+        return await self._downloader.fetch_source(file)
+
+    async def _derive_files(self, fetched: Mapping[ModelFile, ModelSource | None]) -> bool:
+        """Write the files from stored ones, with no model in memory. This is the usual install.
+
+        Return False after any failure: `_store_contents` then repairs or reports its cause.
+        """
+        sources = {file: source for file, source in fetched.items() if source}
+        if len(sources) < len(fetched):
+            return False
+        planner, bases = self.planner, {source.base for source in sources.values()}
+        is_unchanged = all(source == (planner.installed, []) for source in sources.values())
+        planner.remove_obsolete_files(sources)
+        obsolete_bases = bases - planner.files
+        planner.files |= bases
+        arguments = (sources, {*planner.files}, obsolete_bases, is_unchanged)
+        try:
+            await self._context.disk.run(self._write_derived_files, *arguments)
+        except (OSError, InvalidModelError):
+            return False
+        planner.files -= obsolete_bases
+        self._downloader.discard_downloads()
+        return True
+
+    def _write_derived_files(
+        self,
+        sources: Mapping[ModelFile, ModelSource],
+        kept_files: set[ModelFile],
+        obsolete_bases: Collection[ModelFile],
+        is_unchanged: bool,
+    ) -> None:
+        store, model, file = self._store, self._context.model, max(sources)
+        if any(store.lacks_base(source.base) for source in sources.values()):
+            raise OSError(f"a base file of version {file.version} is missing")
+        if not is_unchanged:
+            _log_fetch(file)
+            history = self._read_task_history()
+            tasks = store.read_architecture(model, sources[file].base).spec.tasks
+            if history.add_version(file.version, tasks) != history:
+                raise InvalidModelError(f"version {file.version} changes the meaning of a task")
+            write_task_history(self._context.config.data_dir, history)
+        store.delete_models({*store.list_models()} - kept_files)
+        store.derive_models(model, sources)
+        store.delete_models(obsolete_bases)
+        store.delete_unused_bases(map(store.find_base_digest, sources))
 
     async def _fetch_unless_intact(self, file: ModelFile) -> Bytes | None:
         context = self._context

@@ -13,7 +13,7 @@ class LoadMonitor:
 
     def find_failure(self, now_s: float) -> LoadFailure | None:
         state = self._shared_state
-        announced, served = state.get_announcement(), state.list_swaps()[-1]
+        announced, served = state.get_announcement(), state.get_last_swap()
         if announced is None or (announced.version, announced.variant) == served[1:]:
             self._pending_since_s = None
             return None

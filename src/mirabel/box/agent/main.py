@@ -29,7 +29,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.training.channel import TrainerChannel
-from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
+from mirabel.common.allocator import release_large_blocks_on_free
 from mirabel.common.backoff import generate_backoffs
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import NEWEST_FORMAT
@@ -62,13 +62,13 @@ class Agent:
         self._meter = meter
         self._tasks = tasks
         self._settings_checksums = compute_settings_checksums(config.fleet)
-        self._installer = ModelInstaller(context, self._finish_fetch)
+        self._installer = ModelInstaller(context, self._flush_state)
         self._uploader = Uploader(
             context, self._installer.planner, channel, tasks, self._flush_state
         )
         self._machine = self._uploader.machine
         self._reporter = Reporter(
-            context, self._create_report, self._accept_directive, lambda: self._machine.is_urgent
+            context, self._create_report, self._accept_directive, self._uploader
         )
         self._observed_label_count = 0
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
@@ -77,6 +77,8 @@ class Agent:
         self._labels = LabelObserver(self._selector, context.shared_state)
         self._reviewer = LabelReviewer(context, self._selector, self._machine, self._flush_state)
         self._flush_time_s = 0.0
+        self._tick_interval_s = get_tick_interval_s(config.fleet.round_period_s)
+        self._is_job_due = False  # it waits for the reply to a report, or for the next tick
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
         self._usage_signal, self._directive_signal = Signal(), Signal()
@@ -94,24 +96,12 @@ class Agent:
         self._tasks.create_task(self._save_usage_on_signal())
         if self._context.config.server.stored_frames is not None:
             self._tasks.create_task(self._read_coordinator_clock())
-        period_s = self._context.config.fleet.round_period_s
-        interval_s = get_tick_interval_s(period_s)
+        interval_s = self._tick_interval_s
         try:
             # Boxes that boot together must not tick together.
             await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
             while True:
-                self._drift.observe_cameras(time.monotonic())
-                elapsed_s = time.monotonic() - self._flush_time_s
-                label_count = sum(self._context.shared_state.labelled) - self._observed_label_count
-                if is_flush_due(period_s, label_count, elapsed_s):
-                    self._flush_state()
-                else:
-                    self._review_choice(time.monotonic())
-                self._installer.review_read_failures()
-                self._swaps.start_recording(self._measure_clock_offset())
-                self._reporter.sample_demand(self._machine.is_awaiting_directive(time.monotonic()))
-                if self._context.budget.get_unsaved_usage():
-                    self._usage_signal.notify()
+                self._run_tick()
                 await asyncio.sleep(interval_s)
         finally:
             loop.remove_reader(self._channel.agent_socket)
@@ -120,6 +110,28 @@ class Agent:
             self._flush_state()
             await self._swaps.finish_recording(self._measure_clock_offset())
             await self._save_usage()
+
+    def _run_tick(self) -> None:
+        context, now_s = self._context, time.monotonic()
+        was_job_due, period_s = self._is_job_due, context.config.fleet.round_period_s
+        self._drift.observe_cameras(now_s)
+        if is_flush_due(period_s, self._count_new_labels(), now_s - self._flush_time_s):
+            self._observe_labels()
+        else:
+            self._review_choice(time.monotonic())
+        self._installer.review_read_failures()
+        self._swaps.start_recording(self._measure_clock_offset())
+        is_reporting = self._reporter.sample_demand(
+            self._machine.is_awaiting_directive(time.monotonic())
+        )
+        # The reply would wake the trainer again, a round trip later.
+        if self._is_job_due and (was_job_due or not (is_reporting and context.client.is_connected)):
+            self._send_job()
+        if context.budget.get_unsaved_usage():
+            self._usage_signal.notify()
+
+    def _count_new_labels(self) -> int:
+        return sum(self._context.shared_state.labelled) - self._observed_label_count
 
     def _report_error_rise(self) -> None:
         """The server has labels that probably raise an alarm, which must not wait for a tick."""
@@ -134,15 +146,22 @@ class Agent:
         A wake-up with cold caches costs more than this work, so it mostly follows a directive or a
         checkpoint, for which the agent is awake already.
         """
+        self._observe_labels()
+        self._send_job()
+
+    def _observe_labels(self) -> None:
         self._flush_time_s = now_s = time.monotonic()
-        state = self._context.shared_state
-        self._observed_label_count = sum(state.labelled)
+        self._observed_label_count = sum(self._context.shared_state.labelled)
         self._labels.observe_labels(now_s)
         self._review_choice(now_s)
         self._uploader.observe_labels()
+        self._is_job_due = True
+
+    def _send_job(self) -> None:
+        self._is_job_due = False
         self._channel.send_job(job := self._machine.get_job())
         if not self._labels.is_flushing:
-            self._reviewer.review_labels(job, now_s)
+            self._reviewer.review_labels(job, time.monotonic())
         self._count_traffic()
 
     def _review_choice(self, now_s: float) -> None:
@@ -167,7 +186,7 @@ class Agent:
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state
-        swap = state.list_swaps()[-1]
+        swap = state.get_last_swap()
         return Report(
             self._context.config.id,
             demand,
@@ -198,12 +217,16 @@ class Agent:
             return False
         if is_new_round := directive.round != machine.key.round:
             self._log_round_traffic(machine.key.round)
+        is_routine = not is_new_round and directive.model == self._installer.planner.pointer
         self._uploader.accept_directive(directive)
         if is_new_round:
             is_early = machine.is_early() and not directive.frozen
             self._installer.defer_unchanged_model(directive.remaining_s if is_early else 0.0)
         self._installer.review_plan()
-        self._flush_state()
+        if is_routine and time.monotonic() < self._flush_time_s + self._tick_interval_s / 2:
+            self._send_job()
+        else:
+            self._flush_state()
         return True
 
     def _log_round_traffic(self, round_number: int) -> None:
@@ -211,10 +234,6 @@ class Agent:
             self._count_traffic()
             logger.info("round_traffic", extra={"round": round_number, **self._round_bytes})
             self._round_bytes.clear()
-
-    def _finish_fetch(self) -> None:
-        self._flush_state()
-        release_free_memory()
 
     def _receive_messages(self) -> None:
         while message := self._channel.receive_message():

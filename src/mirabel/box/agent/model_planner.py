@@ -48,6 +48,7 @@ class ModelPlanner:
         # The box may have served this version.
         self.minimum_version = max((file.version for file in self.files), default=0)
         self.pointer: ModelPointer | None = None  # the newest version that the box knows of
+        self._offered_files: dict[int, ModelFile] = {}  # of `pointer`, by variant
         self._previous_pointer: ModelPointer | None = None  # of `installed`, if that is older
         self.turn: LabelTurn | None = None  # of the open round
         self._restored_cameras: frozenset[int] = frozenset()
@@ -64,7 +65,13 @@ class ModelPlanner:
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
         if self.pointer is None or pointer.version >= self.pointer.version:
-            self._previous_pointer, self.pointer = self._get_installed_pointer(), pointer
+            self._previous_pointer = self._get_installed_pointer()
+            if pointer == self.pointer:
+                return
+            self.pointer = pointer
+            self._offered_files = {
+                key: ModelFile(pointer.version, key, x.digest) for key, x in pointer.models.items()
+            }
             self.selector.inputs.accept_reference(pointer.input_reference)
             self._canary_digests.update(x.digest for x in _list_canaries(pointer))
 
@@ -73,14 +80,16 @@ class ModelPlanner:
         if (pointer := self.pointer) is None:
             return False
         was_canary = file.variant != STABLE and file.digest in self._canary_digests
-        is_offered = any(item.digest == file.digest for item in pointer.models.values())
+        is_offered = any(item.digest == file.digest for item in self._offered_files.values())
         return file.version < pointer.command_version or (was_canary and not is_offered)
 
     def _get_installed_pointer(self) -> ModelPointer | None:
         """The box chooses within its installed version until it has fetched a newer one."""
         version = self.installed.version if self.installed else None
-        pointers = (self.pointer, self._previous_pointer)
-        return next((item for item in pointers if item and item.version == version), None)
+        for pointer in (self.pointer, self._previous_pointer):
+            if pointer and pointer.version == version:
+                return pointer
+        return None
 
     def create_stored_pointer(self) -> ModelPointer | None:
         """Return what a new planner needs to choose among the installed version's variants."""
@@ -103,9 +112,8 @@ class ModelPlanner:
         # Only a new selector has not had the pointer of an older version.
         if pointer and installed and (pointer is self.pointer or self.selector.version == 0):
             # The pointer omits the installed canary once the box's tag is removed.
-            if (
-                _find_canary(pointer) == installed.variant
-                or installed.variant not in pointer.models
+            if _find_canary(pointer) == installed.variant or not (
+                installed.variant == STABLE or installed.variant in pointer.models
             ):
                 # A command gave the box its canary, so the stable model's alarms end.
                 empty = ModelPointer(pointer.version, "", command_version=pointer.version)
@@ -116,7 +124,7 @@ class ModelPlanner:
 
     def get_stable_cameras(self) -> tuple[ModelFile | None, tuple[int, ...]]:
         """Return the stable model, and the cameras that it answers in place of `installed`."""
-        tasks = self._list_stable_tasks(self.selector)
+        tasks = self._list_stable_tasks(self.selector) if STABLE in self.candidates else ()
         file = self.candidates.get(STABLE) if tasks and not self.is_on_canary else None
         return file, tasks if file else ()
 
@@ -126,8 +134,10 @@ class ModelPlanner:
         """Return the stable model of `pointer`, if clean cameras will need it beside `fetch`."""
         if fetch.is_candidate or fetch.file.variant in (STABLE, _find_canary(pointer)):
             return None
-        selector = copy.deepcopy(self.selector)
-        selector.start_model(pointer, fetch.file.variant, now_s)
+        selector = self.selector
+        if not selector.keeps_camera_models(pointer, fetch.file.variant):
+            selector = copy.deepcopy(selector)
+            selector.start_model(pointer, fetch.file.variant, now_s)
         is_needed = bool(self._list_stable_tasks(selector))
         return ModelFile(pointer.version, STABLE, pointer.digest) if is_needed else None
 
@@ -183,10 +193,7 @@ class ModelPlanner:
         if pointer is None or pointer.version < self.minimum_version:
             return None
         variant, version = (installed.variant, installed.version) if installed else (STABLE, 0)
-        files = {
-            item.variant: ModelFile(pointer.version, item.variant, item.digest)
-            for item in pointer.models.values()
-        }
+        files = self._offered_files
         canary = _find_canary(pointer)
         target = canary or pointer.resolve_variant(variant, version)
         is_selected = canary is None and selector.version == version == pointer.version
@@ -195,7 +202,10 @@ class ModelPlanner:
         if (version, variant) != (pointer.version, target if target in files else STABLE):
             return Fetch(files.get(target, files[STABLE]), False)
         # A variant of scales harms other frames, so its drift must be able to end without coverage.
-        needed = [STABLE] if selector.stable_cameras or pointer.trains_scales else []
+        lacks_stable = variant != STABLE and STABLE not in self.candidates
+        needed = (
+            [STABLE] if lacks_stable and (selector.stable_cameras or pointer.trains_scales) else []
+        )
         needed += selector.trial.variants if selector.trial else ()
         needed += [self.turn.variant] if self.turn and self.turn.variant in files else []
         missing = (key for key in needed if key != variant and key not in self.candidates)
@@ -262,5 +272,7 @@ def _list_canaries(pointer: ModelPointer) -> list[VariantPointer]:
 
 
 def _find_canary(pointer: ModelPointer) -> int | None:
+    if pointer.assigned_variant is None:
+        return None
     variants = [item.variant for item in _list_canaries(pointer)]
     return pointer.assigned_variant if pointer.assigned_variant in variants else None

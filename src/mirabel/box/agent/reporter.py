@@ -11,6 +11,7 @@ from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
+from mirabel.box.agent.uploader import Uploader
 from mirabel.box.agent.witness import WitnessStore
 from mirabel.box.live_counts import LiveCountLedger
 from mirabel.common.errors import InputError, OperationError
@@ -40,13 +41,13 @@ class Reporter:
         context: AgentContext,
         create_report: Callable[[DemandReport], Report],
         on_directive: Callable[[Directive], bool],
-        is_urgent: Callable[[], bool],
+        uploader: Uploader,
     ) -> None:
         """`on_directive` returns false for a stale directive."""
         self._context = context
         self._create_report = create_report
         self._on_directive = on_directive
-        self._is_urgent = is_urgent
+        self._uploader, self._machine = uploader, uploader.machine
         period_s = context.config.fleet.round_period_s
         self._interval_s = get_report_interval_s(period_s)
         self._overdue_s = get_wait_limit_s(period_s) + self._interval_s / 2
@@ -68,20 +69,24 @@ class Reporter:
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
 
-    def sample_demand(self, needs_directive: bool) -> None:
-        """Call once per tick. A round waits for less than a report interval after an outage."""
+    def sample_demand(self, needs_directive: bool) -> bool:
+        """Call once per tick. Return whether a report follows.
+
+        A round waits for less than a report interval after an outage.
+        """
         self._context.client.needs_directive = needs_directive
-        demand = self._read_demand()
-        report = self._create_report(demand)
+        demand, result = self._read_demand(), self._machine.last_result
         # The round's manifest keeps only a result that arrives before the decision.
         has_new_result = (
-            report.upload_round != self._reported_round
-            and report.upload_result not in _DEFERRED_RESULTS
+            result.round != self._reported_round and result.code not in _DEFERRED_RESULTS
         )
         if self._planner.is_report_due(demand, has_new_result) or needs_directive:
-            self._submit_demand(demand)
-        elif report.announcement.is_urgent(self._announcement):
+            return self._submit_demand(demand)
+        round_number = self._uploader.get_announced_round()
+        announcement = Announcement(round_number, self._machine.invitation.candidacy)
+        if is_urgent := announcement.is_urgent(self._announcement):
             self._signal.notify()
+        return is_urgent
 
     def accept_push(self, directive: Directive) -> None:
         self._pushed = directive
@@ -119,7 +124,7 @@ class Reporter:
 
     def _start_poll(self) -> None:
         # An uploader polls anyway, to learn soon whether the replicas have lost its update.
-        is_uploader = bool(self._create_report(self._demand).announced_round)
+        is_uploader = bool(self._uploader.get_announced_round())
         if self._polls.take_poll(self._streams.is_complete and not is_uploader):
             self._signal.notify()
 
@@ -180,7 +185,7 @@ class Reporter:
         self._applied = directive
         self._round = directive.round if is_current else self._round
         remaining_s = math.inf if directive.frozen else directive.remaining_s
-        self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())
+        self._polls.record_reply(remaining_s, time.monotonic(), self._machine.is_urgent)
         self._schedule_poll()
         if self._witnesses.observe_directive(directive):
             self._signal.notify()
@@ -190,10 +195,14 @@ class Reporter:
         state = self._context.shared_state
         return state.read_demand(int(1e6 * (time.monotonic() - state.booted_at_s)))
 
-    def _submit_demand(self, demand: DemandReport) -> None:
+    def _submit_demand(self, demand: DemandReport) -> bool:
+        """Return whether the report is sent at once."""
         self._planner.record_report(demand)
-        delay_s = self._context.hooks.get_report_delay_s()
-        asyncio.get_running_loop().call_later(delay_s, self._release_demand, demand)
+        if delay_s := self._context.hooks.get_report_delay_s():
+            asyncio.get_running_loop().call_later(delay_s, self._release_demand, demand)
+        else:
+            self._release_demand(demand)
+        return not delay_s
 
     def _release_demand(self, demand: DemandReport) -> None:
         self._demand = demand

@@ -399,14 +399,13 @@ class RoundMachine:
     def _review_invitation(self, directive: Directive, now_s: float) -> None:
         if self._phase is _Phase.TRAINING:
             selector, has_labels = self._models.selector, self._has_labels(self._log_end_position)
-            focus = selector.get_focus()
-            is_alarmed = focus.is_alarmed or (selector.has_drift and selector.variant == STABLE)
+            is_alarmed = selector.is_alarmed or (selector.has_drift and selector.variant == STABLE)
             variant = selector.variant
             if turn := self._get_turn():
                 variant, is_alarmed = turn[0].variant, turn[0].focus.is_alarmed
             group = compute_group(variant, is_alarmed, has_labels)
             self.invitation.review_candidacy(
-                group if has_labels or focus.drifted_cameras else None,
+                group if has_labels or selector.list_drifted_cameras() else None,
                 has_labels,
                 directive.guidance,
                 max(self._end_time_s, self._start_time_s + self._round_period_s) - now_s,
@@ -452,7 +451,7 @@ class RoundMachine:
         # An update from before the alarm would count in the model that the box should leave.
         is_usable = (
             checkpoint
-            and (checkpoint.header.is_alarmed or not selector.get_focus().is_alarmed)
+            and (checkpoint.header.is_alarmed or not selector.is_alarmed)
             and checkpoint.header.start_position >= self.dropped_end_position
         )
         skip_reason = self._find_skip_reason()

@@ -66,7 +66,8 @@ class SwapRecorder:
         self._called_at_s = now_s
         if abs(clock_offset_s - self._clock_offset_s) > CLOCK_STEP_MIN_S:
             self._clock_offset_s, self._recorded_until_s = clock_offset_s, self._resumed_at_s
-        for swap in state.list_swaps():
+        is_new = state.get_last_swap().time_s > self._recorded_until_s
+        for swap in state.list_swaps() if is_new else ():
             if swap.time_s > self._recorded_until_s:
                 self._unwritten.append(self._create_entry(swap, clock_offset_s))
                 self._recorded_until_s = swap.time_s
@@ -98,11 +99,12 @@ class SwapRecorder:
     def _record_suspend(self, clock_offset_s: float) -> None:
         """Log a suspend since the previous call as a gap that begins at that call."""
         previous_s, self._suspended_s = self._suspended_s, _read_suspended_s()
-        duration_s = self._suspended_s - previous_s
+        if (duration_s := self._suspended_s - previous_s) <= CLOCK_STEP_MIN_S:
+            return
         swaps = [
             swap for swap in self._shared_state.list_swaps() if swap.time_s < self._called_at_s
         ]
-        if duration_s > CLOCK_STEP_MIN_S and swaps:
+        if swaps:
             self._resumed_at_s = self._called_at_s + 1e-5  # an entry's uptime must be unique
             stop, start = (
                 Swap(self._called_at_s, 0, 0),

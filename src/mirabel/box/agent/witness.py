@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from mirabel.box.agent.concurrency import DiskThread, Signal
-from mirabel.common.files import write_atomically
+from mirabel.common.files import write_sector
 from mirabel.wire.boxes import Directive, Report, Witness
 
 logger = logging.getLogger(__name__)
@@ -52,6 +52,6 @@ class WitnessStore:
     async def save_witness(self) -> None:
         content = msgspec.json.encode((1, self._witness))
         try:
-            await self._disk.run(write_atomically, self._path, content)
+            await self._disk.run(write_sector, self._path, content)
         except OSError as error:
             logger.warning("witness_not_saved", extra={"error": str(error)})

@@ -14,6 +14,7 @@ from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
 from mirabel.box.serving.priority import is_real_time, leave_real_time, lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
+from mirabel.box.storage.models import get_expected_digest
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.cores import count_available_cores
@@ -62,6 +63,12 @@ def _store_panels(model: Model, weights: Weights) -> Weights:
     for tensor in panels.values():
         lock_buffer(tensor.data)
     return {**weights, **panels}
+
+
+def _list_files(announcement: Announcement) -> list[tuple[Path, int, int]]:
+    """Return the path, version and variant of its one or two models."""
+    version, path, variant, stable_path = announcement[:4]
+    return [(path, version, variant), *([(stable_path, version, STABLE)] if stable_path else ())]
 
 
 class ModelLoader:
@@ -122,7 +129,12 @@ class ModelLoader:
         latest = self._shared_state.get_announcement()
         version_min = self._announcement.version if self._announcement else 0
         if latest is not None and latest != self._announcement and latest.version >= version_min:
-            self._start_load(latest, utilization)
+            if not self._has_models(latest):
+                self._start_load(latest, utilization)
+            elif loaded:  # it may need a calibration, which the next call follows
+                self._shared_state.wake_server()
+            else:
+                loaded, self._announcement = self._read_models(latest), latest
         return loaded
 
     def select_worker(self, utilization: float) -> BackgroundWorker:
@@ -154,27 +166,43 @@ class ModelLoader:
             return str(error)
 
     def _read_models(self, announcement: Announcement) -> LoadedModel:
-        version, path, variant, stable_path, stable_cameras = announcement
-        keys = [
-            (path, version, variant),
-            *([(stable_path, version, STABLE)] if stable_path else ()),
-        ]
+        keys, stable_path = _list_files(announcement), announcement.stable_path
         self._models = {key: self._models.get(key) or self._read_model(*key) for key in keys}
         loaded, stable = self._models[keys[0]], self._models[keys[-1]]
         # Requests have the layout of `loaded.model`, whichever weights answer them.
         if stable_path is None or stable.model is not loaded.model:
             return loaded
-        return loaded._replace(stable=stable, stable_cameras=stable_cameras)
+        return loaded._replace(stable=stable, stable_cameras=announcement.stable_cameras)
+
+    def _has_models(self, announcement: Announcement) -> bool:
+        """If so, `_read_models` neither blocks nor fails."""
+        return bool(self._models) and all(
+            self._find_loaded_model(path) for path, _, _ in _list_files(announcement)
+        )
+
+    def _find_loaded_model(self, path: Path) -> LoadedModel | None:
+        """Return a model with the content of `path`, of whichever version."""
+        digest = get_expected_digest(path)
+        items = self._models.items() if digest else ()
+        return next((x for key, x in items if get_expected_digest(key[0]) == digest), None)
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
+        if loaded := self._find_loaded_model(path):
+            # The engine tells versions apart by the identity of `prepared`.
+            model, prepared = loaded.model, loaded.prepared.replace_heads({})
+            worker_count = loaded.worker_count
+        else:
+            model, prepared, worker_count = self._load_file(path)
+        adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
+        return LoadedModel(version, variant, model, prepared, adaptation, worker_count=worker_count)
+
+    def _load_file(self, path: Path) -> tuple[Model, PreparedModel, int]:
         model, weights = self._reader.read_model(path)
         weights = _store_panels(model, weights)
         is_checked = is_real_time() and self._announcement is None
         if is_checked and _measure_row_time(model.prepare(weights, 1)) > _REAL_TIME_ROW_MAX_S:
             leave_real_time()
-        prepared, worker_count = self._prepare_model(model, weights)
-        adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
-        return LoadedModel(version, variant, model, prepared, adaptation, worker_count=worker_count)
+        return model, *self._prepare_model(model, weights)
 
     def _prepare_model(self, model: Model, weights: Weights) -> tuple[PreparedModel, int]:
         """Return it with its number of workers. A single worker's batch uses every core."""

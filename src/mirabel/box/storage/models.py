@@ -2,34 +2,42 @@
 
 A file's name holds its version, digest and variant. One atomic rename therefore makes a model and
 the highest version durable together, and a file whose content is corrupt still bounds the version.
+A model that a version leaves unchanged gets its new name as a hard link.
 The base file that a model file names is written before it, and is kept while any file names it.
 """
 
 import contextlib
+import functools
 import logging
 import math
 import os
 import re
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
 
+import blake3
 import msgspec
 
 from mirabel.box.sealed_files import map_sealed_copy
 from mirabel.common.files import (
     Bytes,
     compute_digest,
+    compute_file_digest,
     create_directory,
+    link_durably,
+    open_replacement,
     remove_obsolete_file,
     remove_temporary_files,
     sync_directory,
     write_atomically,
 )
+from mirabel.learning.exchange.deltas import generate_version_blocks
 from mirabel.learning.exchange.variants import ModelPointer
-from mirabel.learning.model.model_files import decode_tensors, get_base_digest
+from mirabel.learning.model.model import InvalidModelError, Model
+from mirabel.learning.model.model_files import decode_tensors, get_base_digest, read_header
 from mirabel.learning.variants.cameras import NAMED_CAMERAS
 
 logger = logging.getLogger(__name__)
@@ -37,6 +45,8 @@ logger = logging.getLogger(__name__)
 _SELECTION_FILE_NAME = "selection.json"
 # A base file lives for months. Its damage should be repaired before a boot without coverage.
 BASE_VERIFICATION_INTERVAL_S = 86_400
+# A file that gets another name is read again if it was modified, or last verified this long ago.
+LINK_VERIFICATION_INTERVAL_S = 600
 
 _NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})(?:-([1-9]))?\.safetensors")
 
@@ -45,6 +55,13 @@ class ModelFile(NamedTuple):
     version: int
     variant: int
     digest: str
+
+
+class ModelSource(NamedTuple):
+    """A stored file, and the deltas that turn it into another. An unchanged model has none."""
+
+    base: ModelFile
+    deltas: Sequence[Bytes]
 
 
 class Selection(msgspec.Struct, frozen=True):
@@ -68,6 +85,7 @@ def read_camera_names(data_dir: Path) -> dict[int, str]:
     return {}
 
 
+@functools.lru_cache(32)
 def get_model_path(data_dir: Path, file: ModelFile) -> Path:
     suffix = f"-{file.variant}" if file.variant else ""
     return data_dir / "models" / f"{file.version}-{file.digest}{suffix}.safetensors"
@@ -78,6 +96,7 @@ def get_base_path(directory: Path, digest: str) -> Path:
     return directory / f"{digest}.base"
 
 
+@functools.lru_cache(8)
 def get_expected_digest(path: Path) -> str | None:
     """Return the digest in the name of a model file or a base file, or `None` for another name."""
     if path.suffix == ".base":
@@ -96,6 +115,7 @@ class ModelStore:
         self._selection_path = data_dir / _SELECTION_FILE_NAME
         self._verified_times_s: dict[str, float] = {}  # of the base files, by digest
         self._base_digests: dict[ModelFile, str | None] = {}  # from verified content
+        self._verified_inodes: dict[str, tuple[tuple[int, ...], float]] = {}  # by digest
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
         try:
@@ -108,12 +128,18 @@ class ModelStore:
 
     def list_models(self) -> list[ModelFile]:
         """Return the files by ascending version. Their content is not verified."""
-        create_directory(self._directory)  # it may have been deleted
         return sorted(
             ModelFile(int(match[1]), int(match[3] or 0), match[2])
-            for path in self._directory.iterdir()
-            if (match := _NAME_PATTERN.fullmatch(path.name))
+            for name in self._list_names()
+            if (match := _NAME_PATTERN.fullmatch(name))
         )
+
+    def _list_names(self) -> list[str]:
+        try:
+            return os.listdir(self._directory)  # noqa: PTH208 (a `Path` for each takes longer)
+        except FileNotFoundError:
+            create_directory(self._directory)
+            return []
 
     def read_model(self, file: ModelFile) -> bytes | None:
         """Return the content of `file`, or `None` if it is unreadable or corrupt."""
@@ -136,6 +162,7 @@ class ModelStore:
 
     def expire_verifications(self) -> None:
         self._verified_times_s.clear()
+        self._verified_inodes.clear()
 
     def has_base(self, digest: str) -> bool:
         """Return whether the base file exists, and was intact at its last verification."""
@@ -173,19 +200,67 @@ class ModelStore:
         self._verified_times_s[digest] = time.monotonic()
 
     def delete_unused_bases(self, needed_digests: Iterable[str | None]) -> None:
-        digests = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
-        for digest in digests - {*needed_digests, *map(self.find_base_digest, self.list_models())}:
+        digests = {name[:-5] for name in self._list_names() if name.endswith(".base")}
+        if digests := digests - {*needed_digests}:
+            digests -= {*map(self.find_base_digest, self.list_models())}
+        for digest in digests:
             remove_obsolete_file(get_base_path(self._directory, digest))
 
     def write_model(self, file: ModelFile, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
         write_atomically(self.get_path(file), content)
         self._base_digests[file] = read_base_digest(content)
+        self._record_verification(file)
+
+    def read_architecture(self, model: Model, file: ModelFile) -> Model:
+        """Read only the header of `file`, which is not verified."""
+        with self.get_path(file).open("rb") as reader:
+            return model.read_architecture(read_header(reader))
+
+    def derive_models(self, model: Model, sources: Mapping[ModelFile, ModelSource]) -> None:
+        """Make the files durable, or raise `InvalidModelError` before any of them has its name."""
+        links = {file: base for file, (base, deltas) in sources.items() if not deltas}
+        for base in links.values():
+            self._verify_inode(base)
+        with contextlib.ExitStack() as stack:
+            for file in sorted(sources.keys() - links.keys(), reverse=True):
+                (base, deltas), hasher = sources[file], blake3.blake3()
+                writer = stack.enter_context(open_replacement(self.get_path(file)))
+                with self.get_path(base).open("rb") as reader:
+                    architecture = model.read_architecture(header := read_header(reader))
+                    for block in generate_version_blocks(architecture, header, reader, deltas):
+                        hasher.update(block)
+                        writer.write(block)
+                if hasher.hexdigest() != file.digest:
+                    raise InvalidModelError(f"the deltas from {base} fail digest {file.digest}")
+            for file, base in sorted(links.items()):
+                link_durably(self.get_path(base), self.get_path(file))
+        for file, (base, deltas) in sources.items():
+            self._base_digests[file] = self.find_base_digest(base)
+            if deltas:
+                self._record_verification(file)
+
+    def _verify_inode(self, file: ModelFile) -> None:
+        inode, time_s = self._verified_inodes.get(file.digest, ((), -math.inf))
+        is_recent = time.monotonic() < time_s + LINK_VERIFICATION_INTERVAL_S
+        if not (is_recent and inode == self._describe_inode(file)):
+            if compute_file_digest(self.get_path(file)) != file.digest:
+                raise InvalidModelError(f"{self.get_path(file)} is corrupt")
+            self._record_verification(file)
+
+    def _record_verification(self, file: ModelFile) -> None:
+        self._verified_inodes[file.digest] = (self._describe_inode(file), time.monotonic())
+
+    def _describe_inode(self, file: ModelFile) -> tuple[int, ...]:
+        status = self.get_path(file).stat()
+        return status.st_ino, status.st_size, status.st_mtime_ns
 
     def delete_models(self, files: Iterable[ModelFile]) -> None:
         for file in files:
             remove_obsolete_file(self.get_path(file))
             self._base_digests.pop(file, None)
+            if all(other.digest != file.digest for other in self._base_digests):
+                self._verified_inodes.pop(file.digest, None)
 
     def read_selection(self) -> Selection | None:
         try:

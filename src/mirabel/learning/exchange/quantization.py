@@ -63,13 +63,18 @@ def dequantize_vector(model: Model, quantized: QuantizedVector) -> FloatArray:
 
     Raise `ValueError` if `quantized` does not describe a vector of this model.
     """
-    if len(quantized.steps) != len(model.parameter_slices):
-        raise ValueError(f"{len(quantized.steps)} steps, expected {len(model.parameter_slices)}")
-    vector = np.frombuffer(_decompress_levels(model, quantized.levels), np.int8).astype(np.float32)
+    vector = decode_levels(model, quantized).astype(np.float32)
     with np.errstate(over="ignore", invalid="ignore"):
         for step, part in zip(quantized.steps, model.parameter_slices.values(), strict=True):
             vector[part] *= np.float32(step)
     return vector
+
+
+def decode_levels(model: Model, quantized: QuantizedVector) -> np.ndarray:
+    """Return one int8 for each parameter. Raise `ValueError` as `dequantize_vector` does."""
+    if len(quantized.steps) != len(model.parameter_slices):
+        raise ValueError(f"{len(quantized.steps)} steps, expected {len(model.parameter_slices)}")
+    return np.frombuffer(_decompress_levels(model, quantized.levels), np.int8)
 
 
 def _quantize_tensor(

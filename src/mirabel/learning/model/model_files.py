@@ -7,11 +7,12 @@ format 1 file that is not a version may also state its input, in a field that ol
 """
 
 import base64
+import functools
 import math
 import re
 from collections.abc import Mapping
 from mmap import mmap
-from typing import Any, Literal, NamedTuple
+from typing import Any, BinaryIO, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -111,6 +112,13 @@ class _TensorEntry(msgspec.Struct):
     data_offsets: tuple[NonNegativeInt, NonNegativeInt]
 
 
+_TENSOR_ENTRIES_TYPE = dict[str, _TensorEntry]
+_HEADER_DECODER = msgspec.json.Decoder(dict[str, Any])
+_DESCRIPTION_DECODER: msgspec.json.Decoder[_Format1 | _Format2] = msgspec.json.Decoder(
+    _Format1 | _Format2 | _Format3 | _Format4
+)
+
+
 def describe_model(spec: ModelSpec, anchoring: Anchoring | None = None) -> ModelDescription:
     """Return what a file says of `spec`. A task's importance is a setting of the fleet."""
     tasks = tuple(msgspec.structs.replace(task, importance=1.0) for task in spec.tasks)
@@ -135,6 +143,14 @@ def encode_model(
     states_input: bool = False,
 ) -> bytes:
     """Without `metadata`, equal specs and weights give equal bytes."""
+    return encode_tensors(
+        weights, _create_metadata(spec, anchoring, states_input) | {**(metadata or {})}
+    )
+
+
+def _create_metadata(
+    spec: ModelSpec, anchoring: Anchoring | None, states_input: bool
+) -> dict[str, str]:
     tasks, input_type, _, channel = describe_model(spec, anchoring)
     description: _Format1 | _Format2 = _Format1(
         {task.name: task.class_count for task in tasks},
@@ -151,8 +167,24 @@ def encode_model(
             else _Format2(tasks=tasks, input=input_type, fourth_channel=channel)
         )
     # safetensors writes metadata keys in hash order, so a version has only one.
-    metadata = {_METADATA_KEY: msgspec.json.encode(description).decode(), **(metadata or {})}
-    return encode_tensors(weights, metadata)
+    return {_METADATA_KEY: msgspec.json.encode(description).decode()}
+
+
+def read_header(file: BinaryIO) -> bytes:
+    """Return the bytes before the tensors. `decode_description` needs no others."""
+    prefix = file.read(_LENGTH_BYTES)
+    return prefix + file.read(min(int.from_bytes(prefix, "little"), HEADER_BYTES_MAX))
+
+
+def encode_version_header(
+    spec: ModelSpec, anchoring: Anchoring | None, header: bytes
+) -> tuple[bytes, dict[str, int]]:
+    """Return `header` with a version's metadata, and its tensors' byte counts in their order."""
+    entries = _convert_entries(_decode_header(header)[0])
+    text = msgspec.json.encode({"__metadata__": _create_metadata(spec, anchoring, False)} | entries)
+    text += b" " * (-len(text) % _LENGTH_BYTES)
+    byte_counts = {name: x.data_offsets[1] - x.data_offsets[0] for name, x in entries.items()}
+    return len(text).to_bytes(_LENGTH_BYTES, "little") + text, byte_counts
 
 
 def encode_tensors(weights: Weights, metadata: dict[str, str] | None = None) -> bytes:
@@ -177,10 +209,13 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
     """Return `None` for a safetensors file that another program wrote."""
     if _METADATA_KEY not in (metadata := decode_metadata(buffer)):
         return None
+    return _parse_description(metadata[_METADATA_KEY])
+
+
+@functools.lru_cache(1)  # versions have the same text until a publish
+def _parse_description(text: str) -> ModelDescription:
     try:
-        description = msgspec.json.decode(
-            metadata[_METADATA_KEY], type=_Format1 | _Format2 | _Format3 | _Format4
-        )
+        description = _DESCRIPTION_DECODER.decode(text)
         if isinstance(description, _Format2):
             if len({task.name for task in description.tasks}) < len(description.tasks):
                 raise InvalidModelError("the metadata names a task twice")
@@ -199,13 +234,8 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
 def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
     """Return views of `buffer`. The safetensors library would copy, holding the GIL."""
     entries, offset = _decode_header(buffer)
-    entries.pop("__metadata__", None)
-    try:
-        tensor_entries = msgspec.convert(entries, dict[str, _TensorEntry])
-    except msgspec.ValidationError as error:
-        raise InvalidModelError(f"not a safetensors file: {error}") from None
     tensors, data_start = {}, offset
-    for name, entry in sorted(tensor_entries.items(), key=lambda item: item[1].data_offsets):
+    for name, entry in _convert_entries(entries).items():
         if (dtype := _DTYPES.get(entry.dtype)) is None:
             raise InvalidModelError(
                 f"tensor {name[:80]!r} is {entry.dtype[:20]!r}; save it as float32"
@@ -261,12 +291,22 @@ def _split_embedded_tensors(tensor: Array) -> dict[str, Array]:
     }
 
 
+def _convert_entries(entries: dict[str, Any]) -> dict[str, _TensorEntry]:
+    """Return a header's tensors in the order of their data."""
+    entries.pop("__metadata__", None)
+    try:
+        tensor_entries = msgspec.convert(entries, _TENSOR_ENTRIES_TYPE)
+    except msgspec.ValidationError as error:
+        raise InvalidModelError(f"not a safetensors file: {error}") from None
+    return dict(sorted(tensor_entries.items(), key=lambda item: item[1].data_offsets))
+
+
 def _decode_header(buffer: Bytes | mmap) -> tuple[dict[str, Any], int]:
     """Return the header's entries, and the offset at which the tensors start."""
     header_end = _LENGTH_BYTES + int.from_bytes(buffer[:_LENGTH_BYTES], "little")
     if header_end <= min(len(buffer), HEADER_BYTES_MAX):
         try:
-            header = msgspec.json.decode(buffer[_LENGTH_BYTES:header_end], type=dict[str, Any])
+            header = _HEADER_DECODER.decode(buffer[_LENGTH_BYTES:header_end])
         except (msgspec.DecodeError, ValueError, RecursionError):
             pass
         else:

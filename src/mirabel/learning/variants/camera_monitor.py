@@ -13,6 +13,7 @@ from mirabel.learning.variants.signatures import (
     THUMBNAIL_SIZE,
     WINDOW_SCENE_COUNT,
     SignatureSpace,
+    compute_mean,
     compute_noise,
     describe_frames,
     estimate_variance,
@@ -121,30 +122,30 @@ class CameraMonitor:
         statistics, thumbnails = describe_frames(frames)
         contrast_min = 0.0 if frames.dtype.kind == "f" else _CONTRAST_MIN
         with np.errstate(all="ignore"):
-            contrasts = thumbnails.std(axis=1)
-            details = remove_gradients(thumbnails).std(axis=1)
+            details = _measure_deviations(remove_gradients(thumbnails))
+            contrasts = _measure_deviations(thumbnails)
         is_usable = (details > contrast_min) & np.isfinite(statistics).all(axis=1)
         is_usable |= thumbnails.shape[1] == 1
         self._has_contrast = bool(is_usable[-1] or contrasts[-1] > contrast_min)
-        thumbnails -= thumbnails.mean(axis=1, keepdims=True)
         limits = thumbnails.shape[1] * np.square(_SCENE_DIFFERENCE_MIN * contrasts)
-        rows = []
+        rows, usable_rows = [], is_usable.tolist()
         for row, time_s in enumerate(times_s.tolist()):
-            self._blank_since_s = math.inf if is_usable[row] else min(self._blank_since_s, time_s)
-            if is_usable[row] and self._is_new_scene(thumbnails[row], limits[row], time_s):
+            self._blank_since_s = math.inf if usable_rows[row] else min(self._blank_since_s, time_s)
+            if usable_rows[row] and self._is_new_scene(thumbnails[row], limits[row], time_s):
                 self._statistics.append(statistics[row])
                 self._thumbnails.append(thumbnails[row])
                 self._times_s.append(time_s)
                 rows.append(row)
         self._drop_scenes(len(self._times_s) - WINDOW_SCENE_COUNT)
         self._new_scene_count += len(rows)
-        self.recent_scenes = [*self.recent_scenes, *statistics[rows]][-MIX_SCENE_COUNT:]
+        scenes = statistics.take(rows, 0)
+        self.recent_scenes = [*self.recent_scenes, *scenes][-MIX_SCENE_COUNT:]
         self._levels = np.array(measure_levels(frames))
         self._sampled_at_s = self._analysed_at_s = float(times_s[-1])
         previous, self._checksum = self._checksum, zlib.crc32(frames[-1].tobytes())
         if previous != self._checksum or (statistics != statistics[-1]).any():
             self._frozen_since_s = self._sampled_at_s
-        return statistics[rows]
+        return scenes
 
     def find_fault(self, now_s: float) -> Fault | None:
         if now_s - max(self._requested_at_s, self._sampled_at_s) > self._get_timeout_s():
@@ -165,7 +166,8 @@ class CameraMonitor:
         statistics = np.array(self._statistics)
         positions = space.locate_statistics(statistics)
         step = min(self._new_scene_count / WINDOW_SCENE_COUNT, 1)
-        count = self._mixed_window_count + (step if _has_outlier(positions) else -step)
+        outlier_count = _count_outliers(positions)
+        count = self._mixed_window_count + (step if outlier_count else -step)
         self._new_scene_count, self._mixed_window_count = (
             0,
             min(max(count, 0), _MIXED_WINDOW_COUNT_MAX),
@@ -174,17 +176,19 @@ class CameraMonitor:
             return None
         start = _find_change(positions)
         self._drop_scenes(start)
-        if len(self._times_s) < _SCENE_COUNT_MIN or _has_outlier(positions[start:], 2):
+        if len(self._times_s) < _SCENE_COUNT_MIN:
+            return None
+        if (_count_outliers(positions[start:]) if start else outlier_count) >= 2:
             return None
         thumbnails, self.recent_scenes = np.array(self._thumbnails), self._statistics[:]
-        motion = math.sqrt(np.square(thumbnails[1:] - thumbnails[:-1]).mean())
+        motion = _measure_rms(thumbnails[1:] - thumbnails[:-1])
         layout, is_fixed = _describe_layout(thumbnails)
         return View(
-            statistics[start:].mean(axis=0),
-            positions[start:].mean(axis=0),
+            compute_mean(statistics[start:]),
+            compute_mean(positions[start:]),
             compute_noise(positions[start:], is_fixed),
             self._times_s[0],
-            motion > _MOTION_DIFFERENCE_MIN * thumbnails.std(),
+            motion > _MOTION_DIFFERENCE_MIN * _measure_rms(thumbnails),
             layout,
             is_fixed,
         )
@@ -213,32 +217,45 @@ def has_levels(frames: Array, space: SignatureSpace, expected: Array | None = No
     return bool(position.dot(position) < square + sampling / min(len(frames), LEVEL_FRAME_COUNT))
 
 
+def _measure_deviations(rows: Array) -> Array:
+    """Subtract each row's mean in place, and return its standard deviation."""
+    rows -= compute_mean(rows, 1)[:, None]
+    deviations: Array = np.sqrt(np.vecdot(rows, rows) / rows.shape[1])
+    return deviations
+
+
+def _measure_rms(values: Array) -> float:
+    return math.sqrt(values.ravel().dot(values.ravel()) / values.size)
+
+
 def _describe_layout(thumbnails: Array) -> tuple[Array, bool]:
     """Return `View.layout` and `View.is_fixed`."""
-    layouts = thumbnails / (np.linalg.norm(thumbnails, axis=1, keepdims=True) + 1e-30)
-    mean: Array = layouts.mean(axis=0)
+    layouts = thumbnails / (np.sqrt(np.vecdot(thumbnails, thumbnails))[:, None] + 1e-30)
+    mean = compute_mean(layouts)
     variance, layout = 1 - mean @ mean, mean / (measure_distance(mean) + 1e-30)
     if variance > _VIBRATION_VARIANCE_MAX or len(mean) < THUMBNAIL_SIZE:
         return layout, False
+    if variance < _FIXED_VARIANCE_MAX:
+        return layout, True
     # Varied scenes behind a constant overlay also differ little, but in many directions.
     variances = np.linalg.svdvals(layouts - mean) ** 2 / len(layouts)
-    is_vibration = variances[:_VIBRATION_RANK].sum() > _VIBRATION_SHARE_MIN * variance
-    return layout, bool(variance < _FIXED_VARIANCE_MAX or is_vibration)
+    return layout, bool(variances[:_VIBRATION_RANK].sum() > _VIBRATION_SHARE_MIN * variance)
 
 
-def _has_outlier(positions: Array, count_min: int = 1) -> bool:
+def _count_outliers(positions: Array) -> int:
     """A drift also spreads its scenes more widely, so none counts if nearly all have drifted."""
-    mean = positions.mean(axis=0)
-    if np.sort(positions @ mean)[len(positions) // 8] > _NORMAL_PROJECTION_MAX * measure_distance(
-        mean
-    ):
-        return False
+    mean = compute_mean(positions)
+    projection = sorted(positions.dot(mean).tolist())[len(positions) // 8]
+    if projection > _NORMAL_PROJECTION_MAX * measure_distance(mean):
+        return 0
     # The median along the direction of the farthest scene, which lies in one of two clusters.
-    axis = positions[np.square(positions - mean).sum(axis=1).argmax()] - mean
-    offset = np.sort((positions - mean) @ axis)[len(positions) // 2]
+    offsets = positions - mean
+    axis = offsets[np.vecdot(offsets, offsets).argmax()]
+    offset = sorted(offsets.dot(axis).tolist())[len(positions) // 2]
     center = mean + axis * offset / (axis @ axis or 1)
-    limit = max(SCENE_DISTANCE**2, 0.6 * center @ center)
-    return bool((np.square(positions - center).sum(axis=1) > limit).sum() >= count_min)
+    limit = max(SCENE_DISTANCE**2, 0.6 * float(center @ center))
+    offsets = positions - center
+    return sum([square > limit for square in np.vecdot(offsets, offsets).tolist()])
 
 
 def _find_change(positions: Array) -> int:
@@ -246,6 +263,7 @@ def _find_change(positions: Array) -> int:
     count, sums = len(positions), positions.cumsum(axis=0)
     sizes = np.arange(1, count)
     deviations = sums[:-1] - sizes[:, None] * (sums[-1] / count)
-    scores = np.square(deviations).sum(axis=1) * count / (sizes * (count - sizes))
+    scores = np.vecdot(deviations, deviations) * count / (sizes * (count - sizes))
     score_min = _CHANGE_DISTANCE_MIN**2 * max(estimate_variance(positions), 0.5)
-    return int(scores.argmax()) + 1 if scores.max() > score_min else 0
+    index = int(scores.argmax())
+    return index + 1 if scores[index] > score_min else 0

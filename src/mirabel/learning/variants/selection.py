@@ -5,6 +5,7 @@ trials, and acts on `requested_variant`, `trial` and `stable_cameras`. The stabl
 camera unless that camera's own frames or labels favour the variant. README.md lists the rules.
 """
 
+import functools
 import math
 from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple, get_args
@@ -26,7 +27,12 @@ from mirabel.learning.variants.late_labels import (
     LateLabels,
     encode_distance_function,
 )
-from mirabel.learning.variants.signatures import describe_frames, encode_signature, is_separable
+from mirabel.learning.variants.signatures import (
+    SignatureSpace,
+    describe_frames,
+    encode_signature,
+    is_separable,
+)
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SCORE_MAX, SUSPECTED_SCORE
 
@@ -86,6 +92,11 @@ class TrainingFocus(NamedTuple):
         return max(self.drift_scores, default=0) >= ALARM_SCORE
 
 
+@functools.lru_cache(256)
+def _list_masked_tasks(mask: int, task_count: int) -> frozenset[int]:
+    return frozenset(task for task in range(task_count) if mask >> task & 1)
+
+
 class VariantSelector:
     def __init__(self, task_count: int) -> None:
         """`task_count` is the least that any version has."""
@@ -99,6 +110,7 @@ class VariantSelector:
         self._switches: list[Switch] = []
         self._task_count = task_count
         self._models = ModelPointer(0, "").models
+        self._started: tuple[ModelPointer, int] | None = None  # the last `start_model`
         self._requested: Switch | None = None
         self.inputs = InputMatcher()
         self._cameras = self.inputs.cameras
@@ -109,6 +121,7 @@ class VariantSelector:
         self._corrections, self._is_untested = CorrectionDetector(), False
         self._revoked_variant, self._revoked_at_s = STABLE, -math.inf
         self._late_switch_count = 0
+        self._distance_functions: dict[tuple[SignatureSpace, bytes], bytes] = {}  # by position
         self._late_variant: int | None = None  # set while the box trains on late labels
         self._onsets_s: dict[int, float] = {}
         # For each of `task_indices` whose labels have shown no drift: those since its last trial.
@@ -154,6 +167,8 @@ class VariantSelector:
     @property
     def stable_cameras(self) -> tuple[int, ...]:
         """`stable_routes`, and the other cameras that the variant must not answer."""
+        if self.variant == STABLE:
+            return ()
         others = {key for key in self._cameras if self.get_camera_model(key) == STABLE}
         others |= self._clean_cameras  # after a boot, some have sent no frame yet
         others = {key for key in others if key >= ALL_TASKS_CAMERA or key in self.task_indices}
@@ -161,7 +176,7 @@ class VariantSelector:
             others |= {*NAMED_CAMERAS} - self._cameras.keys() - self._restored_cameras
         if not self.task_indices:
             others.update((ALL_TASKS_CAMERA, *NAMED_CAMERAS))
-        return () if self.variant == STABLE else tuple(sorted(others.union(self.stable_routes)))
+        return tuple(sorted(others.union(self.stable_routes)))
 
     @property
     def has_drift(self) -> bool:
@@ -195,21 +210,38 @@ class VariantSelector:
         switches, self._switches = self._switches, []
         return switches
 
+    @property
+    def is_alarmed(self) -> bool:
+        """As `get_focus().is_alarmed`."""
+        return max(self._list_drift_scores(), default=0) >= ALARM_SCORE
+
+    def list_drifted_cameras(self) -> list[int]:
+        """Return the cameras of `get_focus().drifted_cameras`."""
+        return self._alarmed_cameras or self._list_confirmed_cameras()
+
+    def _list_drift_scores(self) -> tuple[int, ...]:
+        certain, late_variant = self.alarms.input_tasks, self._late_variant
+        if late_variant is not None and (self.variant == STABLE or self.variant != late_variant):
+            late = self._late.current
+            certain = certain.union(late.task_indices if late else self.task_indices)
+        detectors = enumerate(self.alarms.detectors)
+        return tuple([int(SCORE_MAX if task in certain else x.score) for task, x in detectors])
+
     def get_focus(self) -> TrainingFocus:
-        detectors, is_late = self.alarms.detectors, self._late_variant is not None
+        is_late = self._late_variant is not None
         late = self._late.current if is_late else None
         needed = late.task_indices if late else self.task_indices
-        is_misplaced = is_late and (self.variant == STABLE or self.variant != self._late_variant)
-        certain = self.alarms.input_tasks.union(needed if is_misplaced else ())
-        tasks, drifted = range(len(detectors)), needed.union(self._list_alarmed_tasks())
+        tasks, drifted = range(len(self.alarms.detectors)), needed.union(self._list_alarmed_tasks())
         has_clean_cameras = drifted and all(
             len(self._list_camera_tasks(x)) < 2 for x in self._cameras
         )
-        cameras = self._alarmed_cameras or self._list_confirmed_cameras()
+        cameras = self.list_drifted_cameras()
         statistics = late.statistics if late else self._compute_drift_statistics(drifted)
-        is_overruled = any(map(self.inputs.is_overruled, self._select_cameras(drifted).values()))
+        is_overruled = statistics is not None and any(
+            map(self.inputs.is_overruled, self._select_cameras(drifted).values())
+        )
         return TrainingFocus(
-            tuple(int(SCORE_MAX if task in certain else detectors[task].score) for task in tasks),
+            self._list_drift_scores(),
             tuple(self._onsets_s.get(task, -math.inf) for task in tasks),
             tuple(task for task in tasks if has_clean_cameras and task not in drifted),
             tuple(sorted(needed)),
@@ -221,8 +253,22 @@ class VariantSelector:
             self._revoked_variant,
         )
 
+    def keeps_camera_models(self, pointer: ModelPointer, variant: int) -> bool:
+        """Return True only if `start_model` would not change `stable_cameras` or the tasks."""
+        if variant != self.variant or variant not in pointer.list_kept_variants(self.version):
+            return False
+        old, new = self._models[variant], pointer.models[variant]
+        return (
+            (old.is_harmless, old.task_indices) == (new.is_harmless, new.task_indices)
+            and self.inputs.follows_drifts != pointer.trains_scales
+            and len(pointer.error_rates) <= self._task_count
+        )
+
     def start_model(self, pointer: ModelPointer, variant: int, now_s: float) -> None:
         """Record that the box serves `variant` of `pointer`. It is harmless to repeat this."""
+        if (pointer, variant) == self._started:
+            return
+        self._started = (pointer, variant)
         switch, kept = self._requested, pointer.list_kept_variants(self.version)
         is_other_model = variant != self.variant or variant not in kept
         is_booting = self.version == 0
@@ -768,7 +814,7 @@ class VariantSelector:
         rows = [
             x.view.statistics for x in cameras if x.view and not self.inputs.is_unusual_normal(x)
         ]
-        return np.mean(rows, axis=0) if rows else None
+        return np.mean(rows, axis=0) if len(rows) > 1 else next(iter(rows), None)
 
     def _create_label_filter(self) -> LabelFilter:
         """A task learns what its drifted cameras see, or else what any of its cameras does."""
@@ -796,14 +842,20 @@ class VariantSelector:
                 indices_by_task = [(0, len(positions))] * self._task_count
             positions.append(space.locate_statistics(drift.statistics))
         positions += map(space.locate_statistics, self._late.other_conditions)
-        functions = tuple(encode_distance_function(space, position) for position in positions)
+        # Few of the positions change between two calls.
+        known, keys = self._distance_functions, [(space, x.tobytes()) for x in positions]
+        self._distance_functions = {
+            key: known.get(key) or encode_distance_function(space, position)
+            for key, position in zip(keys, positions, strict=True)
+        }
+        functions = tuple(map(self._distance_functions.__getitem__, keys))
         return LabelFilter(functions, tuple(indices_by_task))
 
     def _list_camera_tasks(self, camera: int) -> frozenset[int]:
         mask = -1 if camera == ALL_TASKS_CAMERA else 1 << camera
         if camera > ALL_TASKS_CAMERA:
             mask = self._cameras[camera].monitor.task_mask
-        return frozenset(task for task in range(self._task_count) if mask >> task & 1)
+        return _list_masked_tasks(mask, self._task_count)
 
     def _collect_tasks(self, cameras: Iterable[int]) -> frozenset[int]:
         return frozenset[int]().union(*map(self._list_camera_tasks, cameras))

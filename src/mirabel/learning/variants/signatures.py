@@ -7,6 +7,7 @@ deviations of the gate's frames.
 
 import functools
 import math
+from statistics import median
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +36,7 @@ _LINE_COUNT, _THUMBNAIL_SIDE, _LAYOUT_SIDE = 24, 8, 3
 THUMBNAIL_SIZE = _THUMBNAIL_SIDE**2  # or less, if a frame has fewer rows or columns
 _OPPONENT_CHANNELS = np.array([[1, 1, 1], [1.5, -1.5, 0], [0.75, 0.75, -1.5]], np.float32) / 3
 _CHANNEL_COUNT_MAX = 4
+_LENGTH_MIN = 3  # of a line that has a curvature
 _TEXTURE_SIDE_MIN = 64  # a smaller frame has too few values for higher moments
 _BATCH_BYTES_MAX = 4 << 20
 
@@ -51,6 +53,8 @@ def describe_frames(frames: Array) -> FrameFeatures:
     step = max(_BATCH_BYTES_MAX // frames[0].nbytes, 1)
     with np.errstate(all="ignore"):
         parts = [_describe_batch(frames[i : i + step]) for i in range(0, len(frames), step)]
+    if len(parts) == 1:
+        return parts[0]
     return FrameFeatures(*map(np.concatenate, zip(*parts, strict=True)))
 
 
@@ -61,42 +65,89 @@ def _describe_batch(frames: Array) -> FrameFeatures:
     elif len(shape) != 3:
         frames = frames.reshape(count, -1, shape[-1], 1)
     height, width, channel_count = frames.shape[1:]
-    mixing: Array = np.full((1, channel_count), 1 / channel_count, np.float32)
-    if 3 <= channel_count <= _CHANNEL_COUNT_MAX:
-        mixing = np.pad(_OPPONENT_CHANNELS, ((0, 0), (0, channel_count - 3)))
-    if frames.dtype.kind != "f":
-        mixing = mixing / 255
+    mixing = _create_mixing(channel_count, frames.dtype.kind == "f")
     # Both have the axes frame, channel, position and line, so each difference is contiguous.
-    rows, columns = (
-        (mixing @ lines.astype(np.float32, order="C").reshape(count, channel_count, -1)).reshape(
-            count, len(mixing), *lines.shape[2:]
-        )
-        for lines in (
-            frames[:, :: max(height // _LINE_COUNT, 1)].transpose(0, 3, 2, 1),
-            frames[:, :, :: max(width // _LINE_COUNT, 1)].transpose(0, 3, 1, 2),
-        )
-    )
-    brightness, means = rows[:, 0], rows.mean(axis=(2, 3))
+    rows = _mix_channels(mixing, frames[:, :: max(height // _LINE_COUNT, 1)].transpose(0, 3, 2, 1))
+    columns = frames[:, :, :: max(width // _LINE_COUNT, 1)].transpose(0, 3, 1, 2)
+    columns = _mix_channels(mixing, columns)
+    brightness, means = rows[:, 0], compute_mean(rows.reshape(count, len(mixing), -1), 2)
     floor: Array | float = 0.002
     if frames.dtype.kind == "f":  # their range is unknown
         floor = 0.01 * brightness.std(axis=(1, 2))[:, None] + 1e-12
     parts = [4 * means, 4 * (_pool_cells(brightness, _LAYOUT_SIDE)[:, 1:] - means[:, :1])]
     has_texture, shapes = min(height, width) >= _TEXTURE_SIDE_MIN, []
     for lines in (rows, columns):
-        length = lines.shape[2]
-        for lag in (1, 2, 4, max(length // 8, 7)):
-            if 2 * lag < length:
-                curvature = lines[:, :, 2 * lag :] + lines[:, :, : -2 * lag]
-                curvature -= 2 * lines[:, :, lag:-lag]
-                if has_texture:
-                    shapes.append(_describe_distribution(curvature[:, 0], floor))
-                parts.append(np.log(np.abs(curvature, out=curvature).mean(axis=(2, 3)) + floor))
+        if _LENGTH_MIN <= lines.shape[2] < _TEXTURE_SIDE_MIN:
+            parts.append(np.log(_measure_short_lines(lines) + floor))
+            continue
+        for lag in _list_lags(lines.shape[2]):
+            curvature = _compute_curvature(lines, lag)
+            if has_texture:
+                shapes.append(_describe_distribution(curvature[:, 0], floor))
+            parts.append(np.log(np.abs(curvature, out=curvature).mean(axis=(2, 3)) + floor))
     if has_texture:
         parts += [*np.mean(np.split(np.array(shapes), 2), axis=0)]  # over both directions
         parts.append(_describe_distribution(brightness - means[:, :1, None], floor))
         parts += _describe_directions(frames, mixing[0], (brightness, columns[:, 0]), floor)
     statistics = np.concatenate(parts, axis=1, dtype=np.float64)
     return FrameFeatures(statistics, _pool_cells(brightness, _THUMBNAIL_SIDE))
+
+
+@functools.cache
+def _create_mixing(channel_count: int, is_float: bool) -> Array:
+    mixing: Array = np.full((1, channel_count), 1 / channel_count, np.float32)
+    if 3 <= channel_count <= _CHANNEL_COUNT_MAX:
+        mixing = np.pad(_OPPONENT_CHANNELS, ((0, 0), (0, channel_count - 3)))
+    return mixing if is_float else mixing / 255
+
+
+def _mix_channels(mixing: Array, lines: Array) -> Array:
+    values = lines.astype(np.float32, order="C")
+    if mixing.size == 1:
+        values *= mixing[0, 0]
+        return values
+    mixed: Array = mixing @ values.reshape(*lines.shape[:2], -1)
+    return mixed.reshape(len(lines), len(mixing), *lines.shape[2:])
+
+
+def _list_lags(length: int) -> list[int]:
+    return [lag for lag in (1, 2, 4, max(length // 8, 7)) if 2 * lag < length]
+
+
+def _compute_curvature(lines: Array, lag: int) -> Array:
+    curvature: Array = lines[:, :, 2 * lag :] + lines[:, :, : -2 * lag]
+    curvature -= 2 * lines[:, :, lag:-lag]
+    return curvature
+
+
+def _measure_short_lines(lines: Array) -> Array:
+    """Return the mean absolute curvature by frame, and then by lag and channel."""
+    differences, averaging = _create_curvature_operators(*lines.shape[2:])
+    curvature = differences @ lines
+    sums = np.abs(curvature, out=curvature) @ _create_ones(lines.shape[3])
+    means: Array = averaging @ sums.swapaxes(1, 2)
+    return means.reshape(len(lines), -1)
+
+
+@functools.cache
+def _create_curvature_operators(length: int, line_count: int) -> tuple[Array, Array]:
+    """Two products replace twenty passes over a small frame."""
+    identity = np.eye(length, dtype=np.float32)[None, None]
+    parts = [_compute_curvature(identity, lag)[0, 0] for lag in _list_lags(length)]
+    sizes = np.array([len(part) for part in parts])
+    averaging = np.diag(1 / (sizes * line_count)).repeat(sizes, axis=1)
+    return np.concatenate(parts), averaging.astype(np.float32)
+
+
+@functools.cache
+def _create_ones(count: int) -> Array:
+    return np.ones(count, np.float32)
+
+
+def compute_mean(values: Array, axis: int = 0) -> Array:
+    """As `values.mean(axis)`, whose Python code takes longer than a small array's sum."""
+    mean: Array = np.add.reduce(values, axis) / values.shape[axis]
+    return mean
 
 
 def _describe_distribution(values: Array, floor: Array | float) -> Array:
@@ -251,7 +302,11 @@ def estimate_variance(positions: Array) -> float:
     """Use consecutive differences: they are small for video, and one change hardly counts."""
     if len(positions) < 2:
         return 0.0
-    return float(np.median(np.square(np.diff(positions, axis=0)).mean(axis=1))) / 2
+    steps = positions[1:] - positions[:-1]
+    squares = np.vecdot(steps, steps).tolist()
+    return (
+        float(median(squares)) / positions.shape[1] / 2 if math.isfinite(sum(squares)) else math.nan
+    )
 
 
 def compute_noise(positions: Array, is_fixed: bool = False) -> float:
