@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from mirabel.box.shared_memory import SharedAllocator
 from mirabel.box.shared_state import RING_ROW_COUNT, SharedState
 from mirabel.common.processes import fork_process
 from mirabel.learning.model.model import load_model
@@ -70,3 +71,13 @@ def test_announcement_crosses_a_fork():
     assert state.get_announcement() is None
     os.waitpid(fork_process(lambda: state.announce_model(3, Path("/models/é"), 2)), 0)
     assert state.get_announcement() == (3, Path("/models/é"), 2, None, ())
+
+
+def test_shared_allocations_are_zeroed_aligned_and_disjoint():
+    allocator, sizes = SharedAllocator(), np.random.default_rng(0).integers(1, 1500, 200).tolist()
+    arrays = [np.asarray(allocator.allocate_bytes(size)) for size in sizes]
+    assert list(map(len, arrays)) == sizes
+    for array in arrays:
+        assert array.ctypes.data % 8 == 0
+        assert not array.any()
+        array[:] = 1

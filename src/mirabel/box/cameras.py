@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.box.shared_memory import SharedAllocator
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.model import Model
 from mirabel.learning.variants.cameras import (
@@ -36,10 +37,6 @@ class CameraActivity(NamedTuple):
     failed_at_s: float  # of its last request with an invalid input, or 0
 
 
-def _allocate_words(count: int) -> memoryview:
-    return memoryview(mmap.mmap(-1, 8 * count))
-
-
 class CameraTable:
     """Each reading process has its own position in the rings."""
 
@@ -50,14 +47,15 @@ class CameraTable:
         self._memory = mmap.mmap(-1, _CAMERA_COUNT * size * frame_bytes)
         values = np.frombuffer(self._memory, model.input_dtype)
         self._frames = values.reshape(_CAMERA_COUNT, size, *model.spec.input_shape)
-        self._frame_times_s = _allocate_words(_CAMERA_COUNT * size).cast("d")
+        memory = SharedAllocator()
+        self._frame_times_s = memory.allocate_floats(_CAMERA_COUNT * size)
         self._times_s = np.asarray(self._frame_times_s).reshape(_CAMERA_COUNT, size)
         self._slots = np.arange(2 * size) % size
-        self._write_counts = _allocate_words(_CAMERA_COUNT).cast("q")
-        self._request_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
-        self._failure_times_s = _allocate_words(_CAMERA_COUNT).cast("d")
-        self._task_masks = _allocate_words(_CAMERA_COUNT).cast("Q")
-        self._stable_task_mask = _allocate_words(1).cast("Q")  # the agent writes it
+        self._write_counts = memory.allocate_integers(_CAMERA_COUNT)
+        self._request_times_s = memory.allocate_floats(_CAMERA_COUNT)
+        self._failure_times_s = memory.allocate_floats(_CAMERA_COUNT)
+        self._task_masks = memory.allocate_bytes(8 * _CAMERA_COUNT).cast("Q")
+        self._stable_task_mask = memory.allocate_bytes(8).cast("Q")  # the agent writes it
         names = mmap.mmap(-1, _CAMERA_COUNT * _NAME_BYTES_MAX)
         self._names = np.frombuffer(names, f"S{_NAME_BYTES_MAX}")
         self._cameras_by_name: dict[str, int] = {}  # the server's
@@ -98,7 +96,8 @@ class CameraTable:
         if (interval := int(now_s / SAMPLE_INTERVAL_S)) != self._intervals[camera]:
             self._intervals[camera], count = interval, self._write_counts[camera]
             slot, size = camera * self._ring_size + count % self._ring_size, self._frame_bytes
-            self._memory[slot * size : (slot + 1) * size] = memoryview(inputs)[:size]
+            row = inputs if len(inputs) == size else memoryview(inputs)[:size]
+            self._memory[slot * size : (slot + 1) * size] = row
             self._frame_times_s[slot] = now_s
             self._write_counts[camera] = count + 1
 

@@ -22,6 +22,7 @@ import numpy as np
 
 from mirabel.box.cameras import CameraTable
 from mirabel.box.live_counts import LEDGER_BYTES_MAX, LiveCounters
+from mirabel.box.shared_memory import SharedAllocator
 from mirabel.box.storage.dropped_labels import DropCause
 from mirabel.box.storage.label_segments import LogPosition, unpack_position
 from mirabel.learning.model.examples import CameraExamples
@@ -92,15 +93,11 @@ def _decode_announcement(content: bytes) -> Announcement | None:
     return announcement if version else None
 
 
-def _allocate_counters(count: int) -> "memoryview[int]":
-    return memoryview(mmap.mmap(-1, 8 * count)).cast("q")
-
-
 class _Record:
     """A byte string with one writer. A read that overlaps a write returns an earlier value."""
 
-    def __init__(self, initial: bytes, bytes_max: int) -> None:
-        self._memory = mmap.mmap(-1, _RECORD_HEADER.size + bytes_max)
+    def __init__(self, memory: SharedAllocator, initial: bytes, bytes_max: int) -> None:
+        self._memory = memory.allocate_bytes(_RECORD_HEADER.size + bytes_max)
         self._last_read = initial
         self.write(initial)
 
@@ -111,7 +108,7 @@ class _Record:
     def read(self, attempt_count: int = _READ_ATTEMPT_COUNT) -> bytes:
         for _ in range(attempt_count):
             checksum, length = _RECORD_HEADER.unpack_from(self._memory)
-            content = self._memory[_RECORD_HEADER.size : _RECORD_HEADER.size + length]
+            content = self._memory[_RECORD_HEADER.size : _RECORD_HEADER.size + length].tobytes()
             if zlib.crc32(content) == checksum:
                 self._last_read = content
                 break
@@ -124,7 +121,7 @@ class _ExampleRing:
     Rows are packed, so the capacity does not depend on the page size. Offsets only grow.
     """
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, memory: SharedAllocator, model: Model) -> None:
         self._dtype = np.dtype(
             [
                 ("inputs", model.input_dtype, model.spec.input_shape),
@@ -141,8 +138,8 @@ class _ExampleRing:
         # The page that holds the consumer's offset is not free yet.
         page_count = 2 + row_count * self.record_bytes // mmap.PAGESIZE
         self._memory = mmap.mmap(-1, page_count * mmap.PAGESIZE)
-        self._write_offset = _allocate_counters(1)
-        self._read_offset = _allocate_counters(1)
+        self._write_offset = memory.allocate_integers(1)
+        self._read_offset = memory.allocate_integers(1)
 
     def count_rows(self) -> int:
         return (self._write_offset[0] - self._read_offset[0]) // self.record_bytes
@@ -197,6 +194,8 @@ class SharedState:
     """Times are from `time.monotonic`. The counters are in rows, per task, since boot."""
 
     def __init__(self, model: Model) -> None:
+        memory = SharedAllocator()  # all that precedes `_swaps` and is small fits in one page
+        allocate_words = memory.allocate_integers
         self.boot_id = secrets.randbits(63)
         self.booted_at_s = time.monotonic()
         # Readable in the server after `wake_server`.
@@ -204,66 +203,59 @@ class SharedState:
         # Readable in the agent after `wake_agent`.
         self.agent_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._announcement = _Record(
-            _VERSION_FORMAT.pack(0, 0, b"") + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
+            memory,
+            _VERSION_FORMAT.pack(0, 0, b"") + b"\0",
+            _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX,
         )
-
-        # What each wake-up of the server touches shares a page, since every cold page costs a
-        # walk of the page tables.
-        words, word_count = memoryview(mmap.mmap(-1, mmap.PAGESIZE)), 0
-
-        def allocate_words(count: int) -> "memoryview[int]":
-            nonlocal word_count
-            word_count += count
-            return words[8 * (word_count - count) : 8 * word_count]
 
         # The supervisor writes these.
         self.follows_hang = False  # this state replaces that of a server that hung
-        self.is_server_hung = _allocate_counters(1)  # 1 while the server misses its probes
+        self.is_server_hung = allocate_words(1)  # 1 while the server misses its probes
 
         # The agent writes these.
-        self._repair_count = _allocate_counters(1)
-        self._withdrawn_model = _allocate_counters(1)  # a version and a variant, or 0
-        self._coordinator_offset_s = _allocate_counters(1)  # from the boot clock; 0 if unknown
-        self.has_drift = allocate_words(1).cast("q")  # 1 while the box has a drift to learn
-        self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
+        self._repair_count = allocate_words(1)
+        self._withdrawn_model = allocate_words(1)  # a version and a variant, or 0
+        self._coordinator_offset_s = allocate_words(1)  # from the boot clock; 0 if unknown
+        self.has_drift = allocate_words(1)  # 1 while the box has a drift to learn
+        self.drift_alarms = allocate_words(TASK_COUNT_MAX)  # 1 while a task alarms
         # By task: the stable model's without a drift, or 0 until the task has had a label.
-        self.normal_error_rates = _allocate_counters(TASK_COUNT_MAX).cast("B").cast("d")
-        self._dropped_label_counts = _allocate_counters(len(_DROP_CAUSES))
-        self.alarm_count = _allocate_counters(1)
-        self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
-        self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
-        self.live_count_ledger = _Record(b"", LEDGER_BYTES_MAX)
+        self.normal_error_rates = memory.allocate_floats(TASK_COUNT_MAX)
+        self._dropped_label_counts = allocate_words(len(_DROP_CAUSES))
+        self.alarm_count = allocate_words(1)
+        self.switch_counts = allocate_words(len(SWITCH_REASONS))
+        self._label_flushes = _Record(memory, b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
+        self.live_count_ledger = _Record(memory, b"", LEDGER_BYTES_MAX)
 
         # The trainer writes these.
-        self.trainer_read_failure_count = _allocate_counters(1)  # of model and base files
-        self._training_us = _allocate_counters(1)
-        self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
-        self.heads_write_count = allocate_words(1).cast("q")
+        self.trainer_read_failure_count = allocate_words(1)  # of model and base files
+        self._training_us = allocate_words(1)
+        self._heads = _Record(memory, b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
+        self.heads_write_count = allocate_words(1)
 
         # The server writes everything below.
-        self.offered = allocate_words(TASK_COUNT_MAX).cast("q")
-        self.refused = allocate_words(TASK_COUNT_MAX).cast("q")
-        self.labelled = _allocate_counters(TASK_COUNT_MAX)
-        self.wrong = _allocate_counters(TASK_COUNT_MAX)
-        self.backlog = allocate_words(TASK_COUNT_MAX).cast("q")  # not cumulative
+        self.offered = allocate_words(TASK_COUNT_MAX)
+        self.refused = allocate_words(TASK_COUNT_MAX)
+        self.labelled = allocate_words(TASK_COUNT_MAX)
+        self.wrong = allocate_words(TASK_COUNT_MAX)
+        self.backlog = allocate_words(TASK_COUNT_MAX)  # not cumulative
         self.live_counters = LiveCounters()
-        self.late_count = _allocate_counters(1)  # requests whose reply came after the deadline
-        self._label_id_warning_end_s = _allocate_counters(1)
-        self._task_count = _allocate_counters(1)  # the most that a served model has had
+        self.late_count = allocate_words(1)  # requests whose reply came after the deadline
+        self._label_id_warning_end_s = allocate_words(1)
+        self._task_count = allocate_words(1)  # the most that a served model has had
         self._task_count[0] = model.task_count
-        self._serving_model = _allocate_counters(2)  # version and variant
-        self._wake_count = _allocate_counters(1)
-        self._load_failure = _Record(b"", 64 + 4 * LOAD_ERROR_LENGTH_MAX)
-        self.server_read_failure_count = _allocate_counters(1)  # of model and base files
-        self._swaps = _Record(
-            _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
-        )
+        self._serving_model = allocate_words(2)  # version and variant
+        self._wake_count = allocate_words(1)
+        self._load_failure = _Record(memory, b"", 64 + 4 * LOAD_ERROR_LENGTH_MAX)
+        self.server_read_failure_count = allocate_words(1)  # of model and base files
         # The serving time, an `IdleAccount`, and their sum as a checksum.
-        self._device = allocate_words(5).cast("d")
+        self._device = memory.allocate_floats(5)
         self._last_device_values = [0.0] * 4
-        self._label_log_end = _Record(_POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
-        self._examples = _ExampleRing(model)
+        self._label_log_end = _Record(memory, _POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
+        self._examples = _ExampleRing(memory, model)
         self.example_bytes = self._examples.record_bytes  # that `read_examples` counts for a row
+        self._swaps = _Record(
+            memory, _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
+        )
         self.cameras = CameraTable(model)
 
     # Called in the supervisor, the agent or the trainer.
