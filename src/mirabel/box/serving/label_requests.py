@@ -75,6 +75,8 @@ class LabelRequests:
             wake_at_s = now_s
         has_requests = bool(self._matching or self._queued or self._timed_out)
         self.is_busy = has_requests or self._replies.is_busy or self.endpoint.is_writing
+        if not self.is_busy:
+            self.endpoint.forget_writes()  # while they are in the CPU's caches
         return wake_at_s
 
     def _release_request(self, request: _Request) -> None:

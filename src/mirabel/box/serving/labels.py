@@ -35,6 +35,7 @@ _RECENT_BODY_BYTES_MAX = 4096  # about 50 labels, which are applied without a jo
 _STEP_LABEL_COUNT = 32  # labels per step of a job, where each takes about a microsecond
 # After a timeout, the repeat of a stored label is `accepted` for so many labels, then `unknown`.
 _UNREPORTED_COUNT_MAX = 16_384
+_CLASS_COUNT_MAX, _CLASS_BYTES_MAX = 1024, 64  # of the cache of decoded labels
 _ERROR_RATE_PRIOR = 0.2  # until the agent has estimated it
 
 _ID_PROBLEM = (
@@ -102,6 +103,8 @@ class LabelEndpoint:
         # These leave `_writes` between two requests, since a search may precede their marks.
         self._reported_keys: list[_WriteKey] = []
         self._unmarked_answers: dict[_WriteKey, _Answer] = {}  # of the waiting writes
+        # By a task's index and a label's JSON: the task as it was then, and the class.
+        self._classes: dict[tuple[int, bytes], tuple[TaskSpec, int]] = {}
         self._predictors = defaultdict[int, AlarmPredictor](AlarmPredictor)  # by task
 
     @property
@@ -123,7 +126,7 @@ class LabelEndpoint:
         """
         if head.is_compressed or len(body) > _RECENT_BODY_BYTES_MAX:
             return False
-        self._forget_writes()
+        self.forget_writes()
         tasks, matches = self._get_tasks(), {}
         try:
             for entry in decode_json(_REQUEST_DECODER, body, "labels").labels:
@@ -134,11 +137,13 @@ class LabelEndpoint:
                 if len(answers) != 1:
                     return False
                 answer, indices = answers[0], answers[0].task_indices
-                if entry.task is not None:
+                if entry.task is not None and len(indices) > 1:
                     indices = tuple(
                         [i for i in indices if i in tasks and tasks[i].name == entry.task]
                     )
-                if len(indices) != 1 or (task_index := indices[0]) not in tasks:
+                if len(indices) != 1 or (task := tasks.get(task_index := indices[0])) is None:
+                    return False
+                if entry.task not in (None, task.name):
                     return False
                 key = (hash_token(answer.token), task_index)
                 if key in self._writes or key in matches or answer.labelled_tasks >> task_index & 1:
@@ -146,15 +151,13 @@ class LabelEndpoint:
                 request_id = entry.id if entry.token is None else ""
                 if request_id and (hash_id(request_id), task_index) in self._writes:
                     return False
-                count_min = self._class_counts_min.get(task_index)
                 given = answer.get_answers(task_index)
-                labels = _encode_labels(entry, tasks[task_index], count_min, given)
-                matches[key] = (request_id, answer, labels)
+                labels = self._read_labels(entry, task_index, task, given)
+                matches[key] = (task, request_id, answer, labels, (answer.inputs, given))
         except HttpError:
             return False
-        for key, (request_id, answer, labels) in matches.items():
-            rows = (answer.inputs, answer.get_answers(key[1]))
-            if write := self._start_write(key, request_id, answer, labels, rows):
+        for key, match in matches.items():
+            if write := self._start_write(key, *match):
                 reply.writes.append((write, 1))
                 reply.waiting_writes.append(write)
             else:
@@ -166,7 +169,7 @@ class LabelEndpoint:
 
         It checks every label before it applies any, so that an error leaves nothing half done.
         """
-        self._forget_writes()
+        self.forget_writes()
         body = yield from decompress_body(head, body)
         yield predict_scan_duration(len(body))
         entries = decode_json(_REQUEST_DECODER, body, "labels").labels
@@ -223,8 +226,7 @@ class LabelEndpoint:
                         continue
                     given = rows[1]
                 try:
-                    count_min = self._class_counts_min.get(task_index)
-                    labels = _encode_labels(entry, tasks[task_index], count_min, given)
+                    labels = self._read_labels(entry, task_index, tasks[task_index], given)
                 except HttpError:
                     # A stored task and row count may be damaged, unless the checksum holds.
                     if isinstance(answer, StoredAnswer):
@@ -257,7 +259,7 @@ class LabelEndpoint:
         """Count the labels that have reached the disk, and mark their answers."""
         if not (writes := self._queue.poll_writes()):
             return
-        marks, has_stored, has_rise = [], False, False
+        state, marks, has_stored, has_rise = self._shared_state, [], False, False
         for write in writes:
             inputs, write.inputs = write.inputs, b""
             answer = self._unmarked_answers.pop((write.token_hash, write.task_index))
@@ -271,28 +273,24 @@ class LabelEndpoint:
                 id_hash = _get_id_hash(answer)
                 marks.append(Record(id_hash, write.task_index, token_hash=write.token_hash))
             has_stored = has_stored or write.state == "stored"
-            row_bytes = len(inputs) // len(write.labels)
+            row_bytes, task_index = len(inputs) // len(write.labels), write.task_index
             for row, label in enumerate(write.labels if write.state == "stored" else ()):
-                self._shared_state.record_label(
+                state.record_label(
                     inputs[row * row_bytes : (row + 1) * row_bytes],
-                    write.task_index,
+                    task_index,
                     label & INT64_MAX,  # the alarms only compare labels with each other
                     write.is_wrong[row],
                     write.version,
                     write.variant,
                     write.camera,
                 )
-                if (
-                    write.variant == STABLE
-                    and not self._shared_state.drift_alarms[write.task_index]
-                ):
-                    rate = self._shared_state.normal_error_rates[write.task_index]
-                    predictor = self._predictors[write.task_index]
-                    has_rise |= predictor.add_label(write.is_wrong[row], rate or _ERROR_RATE_PRIOR)
+                if write.variant == STABLE and not state.drift_alarms[task_index]:
+                    rate = state.normal_error_rates[task_index] or _ERROR_RATE_PRIOR
+                    has_rise |= self._predictors[task_index].add_label(write.is_wrong[row], rate)
         if has_stored:
-            self._shared_state.set_label_log_end(self._queue.log_end)
+            state.set_label_log_end(self._queue.log_end)
         if has_rise:
-            self._shared_state.wake_agent()
+            state.wake_agent()
         if self._frames and marks:
             self._frames.mark_labelled(marks)
 
@@ -315,7 +313,22 @@ class LabelEndpoint:
             self.counts[name] += count
         return _encode_counts(*counts.values())
 
-    def _forget_writes(self) -> None:
+    def _read_labels(
+        self, entry: _Label, task_index: int, task: TaskSpec, answers: Sequence[int]
+    ) -> list[int]:
+        """As `_encode_labels`, which runs only once for each spelling of a single class."""
+        count_min = self._class_counts_min.get(task_index)
+        if task.kind != "classification" or len(answers) > 1 or len(entry.label) > _CLASS_BYTES_MAX:
+            return _encode_labels(entry, task, count_min, answers)
+        known = self._classes.get(key := (task_index, bytes(entry.label)))
+        if known is None or known[0] is not task:
+            if len(self._classes) == _CLASS_COUNT_MAX:
+                self._classes.clear()
+            known = self._classes[key] = task, _encode_labels(entry, task, count_min, answers)[0]
+        return [known[1]]
+
+    def forget_writes(self) -> None:
+        """Call this only while no `apply_labels` is in progress."""
         while self._reported_keys:
             self._writes.pop(self._reported_keys.pop(), None)
         while len(self._writes) > 2 * _UNREPORTED_COUNT_MAX:
@@ -414,14 +427,21 @@ class LabelEndpoint:
             return answer
         if isinstance(rows := (yield from self._read_rows(answer, key[1])), str):
             return rows
-        return self._start_write(key, request_id, answer, labels, rows) or "dropped"
+        task = self._get_tasks()[key[1]]
+        return self._start_write(key, task, request_id, answer, labels, rows) or "dropped"
 
     def _start_write(
-        self, key: _WriteKey, request_id: str, answer: _Answer, labels: list[int], rows: _Rows
+        self,
+        key: _WriteKey,
+        task: TaskSpec,
+        request_id: str,
+        answer: _Answer,
+        labels: list[int],
+        rows: _Rows,
     ) -> LabelWrite | None:
         """Return None if the queue is full."""
         (token_hash, task_index), (inputs, answers) = key, rows
-        task, values = self._get_tasks()[task_index], answers
+        values = answers
         if task.kind == "detection":
             values = [split_image_size(answer)[0] for answer in answers]
         is_wrong = list(map(task.is_wrong, values, labels))
@@ -433,7 +453,7 @@ class LabelEndpoint:
             write.camera = answer.camera
         if not self._queue.add_write(write):
             return None
-        for write_key in _list_write_keys(write):
+        for write_key in _list_write_keys(write) if request_id else (key,):
             self._writes[write_key] = write
         self._unmarked_answers[key] = answer
         return write

@@ -47,6 +47,8 @@ class AnsweredRequest(msgspec.Struct, gc=False):
         return len(self.answers) // len(self.task_indices)
 
     def get_answers(self, task_index: int) -> list[int]:
+        if len(self.task_indices) == 1:
+            return self.answers
         start = self.task_indices.index(task_index) * self.row_count
         return self.answers[start : start + self.row_count]
 
