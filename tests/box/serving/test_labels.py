@@ -247,11 +247,12 @@ def test_server_wakes_the_agent_only_for_errors_that_have_no_alarm(tmp_path, is_
 def test_class_name_is_read_again_once_its_index_has_changed(tmp_path):
     with run_server_process(tmp_path) as server:
         for version, names in ((2, ("open", "shut")), (3, ("shut", "open"))):
-            tasks = (TaskSpec(SPEC.tasks[0].name, 2, class_names=names), *SPEC.tasks[1:])
+            tasks = (*SPEC.tasks, TaskSpec("ramp", 2, class_names=names))
             model, path = server.model.replace_tasks(tasks), tmp_path / f"model-{version}"
             path.write_bytes(model.serialize(model.initialize_weights(0)))
             server.shared_state.announce_model(version, path)
             wait_until(lambda x=version: server.shared_state.get_serving_version() == x)
-            server.send_request(encode_inference(create_images(1), id=str(version)))
+            request = encode_inference(create_images(1), "/v2/models/ramp/infer", id=str(version))
+            assert server.send_request(request).status == 200
             assert post_labels(server, (str(version), "open")).document["accepted"] == 1
         assert server.shared_state.read_examples().labels.tolist() == [0, 1]
