@@ -68,7 +68,7 @@ def test_outlying_frames_are_passed_as_dropped_and_not_as_counted():
     learner.start_round(weights, 1)
     learner.add_examples(examples, 0.0)
     run_steps(learner)
-    record, used, _ = learner.get_progress()
+    record, used, *_ = learner.get_progress()
     assert (record.weight_counts, used) == ((58, 0, 0), UsedLabels(60, outlier_count=2))
 
 

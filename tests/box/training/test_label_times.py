@@ -12,6 +12,7 @@ from tests.support.learning import create_data, load_small_model, serve_examples
 
 def test_label_is_read_once_the_agent_has_seen_it_and_gets_that_time(tmp_path, monkeypatch):
     model, core = load_small_model(), Mock()
+    core.is_idle_under.return_value = False
     monkeypatch.setattr(trainer, "TrainerCore", Mock(return_value=core))
     state = SharedState(model)
     examples = serve_examples(model, model.initialize_weights(1), create_data(3, seed=2), 1)

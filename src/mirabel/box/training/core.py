@@ -73,6 +73,16 @@ class TrainerCore:
         """Only a model that trains scales learns from unlabelled frames."""
         return self._model is not None and self._model.trains_scales
 
+    def is_idle_under(self, job: TrainingJob) -> bool:
+        """Return whether `job` repeats the current one, and neither gives labels any use yet."""
+        if self.job is None or self._learner is None or self._learner.adapts_heads:
+            return False
+        has_work = job.stop_time_s is not None or job.trial or job.turn or job.focus.drifted_cameras
+        # Below an alarm, these only describe an update.
+        focus = job.focus._replace(drift_scores=self.job.focus.drift_scores)
+        is_same = self.job == msgspec.structs.replace(job, focus=focus, guidance=self.job.guidance)
+        return is_same and not (has_work or job.focus.is_alarmed or self.job.focus.is_alarmed)
+
     def accept_job(self, job: TrainingJob | None) -> bool:
         """Return true if the learner is new, and needs the label log from its start.
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
-from mirabel.box.shared_state import SharedState
+from mirabel.box.shared_state import LabelFlush, SharedState
 from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.storage.task_history import read_task_history
@@ -37,6 +37,7 @@ CLOCK_STEP_MIN_S = 10.0
 UNKNOWN_AGE_S = 600.0
 # While its inputs alarm, an idle trainer reads new frames this often, and otherwise at a job.
 FRAME_POLL_INTERVAL_S = 0.2
+DEFERRED_FLUSH_COUNT_MAX = 16
 
 
 class Trainer:
@@ -64,6 +65,7 @@ class Trainer:
         self._failures = FailureLog("training_model_load")
         self._log_failures = FailureLog("label_log_read")
         self._has_mapped_file = False
+        self._deferred_flushes: list[LabelFlush] = []  # as of the last job, if that was deferred
 
     def run(self) -> None:
         while True:
@@ -72,13 +74,21 @@ class Trainer:
                 self.accept_job(self._channel.receive_job(), time.monotonic())
 
     def accept_job(self, job: TrainingJob | None, now_s: float) -> None:
+        flushes = self._shared_state.list_label_flushes()
+        if self._can_defer_job(job, flushes):
+            self._deferred_flushes = flushes
+            return
+        if self._deferred_flushes and self._core.job is not None:
+            # These arrived under the previous job, so they are selected by its focus.
+            self._read_labels(self._core.job, self._deferred_flushes, now_s)
+        self._deferred_flushes = []
         self._failed_files.clear()
         if self._core.accept_job(job):
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
             self._task_history = read_task_history(self._data_dir)
         if (job := self._core.job) is not None:
             log, version = self._label_log, job.base.version
-            self._read_labels(job, now_s)
+            self._read_labels(job, flushes, now_s)
             arguments, unread = (self._data_dir, log.position, version), log.list_unread_ranges()
             read_log = functools.partial(read_labels_again, *arguments, omitted=unread)
             self._core.restore_labels(read_log, unread, now_s)
@@ -123,9 +133,19 @@ class Trainer:
         self._has_mapped_file = True
         return model, weights
 
-    def _read_labels(self, job: TrainingJob, now_s: float) -> None:
+    def _can_defer_job(self, job: TrainingJob | None, flushes: list[LabelFlush]) -> bool:
+        """Most boxes skip most rounds. With cold caches, a few labels cost as much as many."""
+        if job is None or not self._core.is_idle_under(job) or self._label_log.error:
+            return False
+        position = self._label_log.position
+        unread = [item.end for item in flushes if item.end > position]
+        # The log evicts no segment while it is the newest.
+        is_one_segment = all(end.segment_number == position.segment_number for end in unread)
+        return is_one_segment and len(flushes) > 0 and len(unread) <= DEFERRED_FLUSH_COUNT_MAX
+
+    def _read_labels(self, job: TrainingJob, flushes: list[LabelFlush], now_s: float) -> None:
         """Date labels as the agent did, since they are compared with the onsets of its alarms."""
-        flushes, version = self._shared_state.list_label_flushes(), job.base.version
+        version = job.base.version
         reader, history, wall_time_s = self._label_log, self._task_history, time.time()
         reader.error = None
         # These precede the oldest flush, or were skipped. Only the wall clock spans a reboot.

@@ -130,12 +130,16 @@ class DenseDirection:
         Every box fits the top directions, but only those weak ones that its own rows span. The
         fleet's average would therefore shorten the latter.
         """
-        matrix = delta[self._name] if self._is_transposed else delta[self._name].T
-        change = gain * self._moment.shrink_rows(matrix)
-        matrix += change
+        tensor, mean = delta[self._name], self._moment.mean
+        matrix = tensor if self._is_transposed else tensor.T
+        coefficients, basis = self._moment.factor_shrinkage(matrix)
         if self.bias_name:
             bias = delta[self.bias_name]
-            bias -= change @ self._moment.mean
+            bias -= gain * (matrix @ mean - coefficients @ (basis @ mean))
+        # This is in place and in the tensor's own layout, since new pages cost more than the rest.
+        tensor *= 1 + gain
+        factors = (gain * coefficients.T, basis)
+        subtract_product(tensor, *(factors if self._is_transposed else factors[::-1]))
 
     def charge_amplification(self) -> None:
         size = self.output_count * len(self._moment.mean)

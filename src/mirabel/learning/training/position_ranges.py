@@ -38,6 +38,12 @@ def intersect_ranges(first: Ranges, second: Ranges) -> Ranges:
     return first and subtract_ranges(first, invert_ranges(second))
 
 
+def find_in_sorted(members: Array, positions: Array) -> Array:
+    """Return `np.isin(positions, members)` for sorted `members`, in a tenth of its calls."""
+    is_member: Array = members.searchsorted(positions) != members.searchsorted(positions, "right")
+    return is_member
+
+
 def find_in_ranges(ranges: Ranges, positions: Array) -> Array:
     """Return, for each of `positions`, whether a range has it."""
     is_inside: Array = np.array(ranges, np.int64).ravel().searchsorted(positions) % 2 == 1

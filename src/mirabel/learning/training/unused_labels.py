@@ -15,6 +15,7 @@ from mirabel.learning.training.position_ranges import (
     POSITION_MAX,
     Ranges,
     find_in_ranges,
+    find_in_sorted,
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
@@ -54,8 +55,9 @@ class UsedLabels(NamedTuple):
     def create(cls, position: int, unused_positions: Array, gaps: Ranges = ()) -> Self:
         positions = np.sort(unused_positions[unused_positions <= position])
         dropped_count = max(len(positions) - _EXCEPTION_COUNT_MAX, 0)
-        differences = np.diff(positions[dropped_count:], prepend=0).astype("<i8").tobytes()
-        exceptions = differences and zlib.compress(differences, 1)
+        differences = positions[dropped_count:].astype("<i8")
+        differences[1:] -= positions[dropped_count:-1]
+        exceptions = zlib.compress(differences.data, 1) if len(differences) else b""
         return cls(position, exceptions, dropped_count, intersect_ranges(gaps, ((0, position),)))
 
     @property
@@ -91,7 +93,7 @@ class UsedLabels(NamedTuple):
     def find_unused(self, positions: Array) -> Array:
         is_unused: Array = positions > self.position
         if self.exceptions and not is_unused.all():
-            is_unused |= np.isin(positions, self.list_exceptions())
+            is_unused |= find_in_sorted(self.list_exceptions(), positions)
         if self.gaps:
             is_unused |= find_in_ranges(self.gaps, positions)
         return is_unused
@@ -125,7 +127,7 @@ class UnusedLabels:
     def track_labels(self, positions: Array) -> None:
         """Keep these unused until a step trains on them, even if `add_labels` never gets them."""
         known, positions = self.positions, positions[self.used.find_unused(positions)]
-        is_new = known.searchsorted(positions) == known.searchsorted(positions, "right")
+        is_new = ~find_in_sorted(known, positions)
         if is_new.any():
             self.positions = np.sort(np.concatenate([known, positions[is_new]]), kind="stable")
 
@@ -165,14 +167,14 @@ class UnusedLabels:
 
     def defer_absent_labels(self, stored_positions: Array) -> bool:
         """Defer the labels that the store has replaced, and return whether there were any."""
-        is_stored = np.isin(self._rows["position"], stored_positions)
+        is_stored = find_in_sorted(np.sort(stored_positions), self._rows["position"])
         self._add_deferred_rows(self._rows[~is_stored])
         self._rows = self._rows[is_stored]
         return not is_stored.all()
 
     def mark_trained(self, positions: Array, sequence_max: int) -> None:
         rows = self._rows[: self.count_labels(sequence_max)]
-        rows["is_trained"] |= np.isin(rows["position"], positions, kind="sort")
+        rows["is_trained"] |= find_in_sorted(np.sort(positions), rows["position"])
 
     def mark_outliers(self, positions: Array) -> None:
         if len(positions):
@@ -205,8 +207,9 @@ class UnusedLabels:
         positions, is_trained, is_outlier = (
             self._rows[name][:label_count] for name in ("position", "is_trained", "is_outlier")
         )
-        indices = self.positions.searchsorted(positions[is_trained | is_outlier])
-        unused = np.delete(self.positions, indices)
+        is_unused = np.ones(len(self.positions), np.bool)
+        is_unused[self.positions.searchsorted(positions[is_trained | is_outlier])] = False
+        unused = self.positions[is_unused]
         used = self.used.advance_position(int(positions.max()), unused, self.unread)
         return used._replace(outlier_count=int(np.count_nonzero(is_outlier & ~is_trained)))
 

@@ -44,14 +44,14 @@ class InputMoment:
         self.residual_variance = 1.0  # what `whiten_rows` leaves of a typical centred row
 
     def whiten_rows(self, rows: FloatArray) -> FloatArray:
-        """Return `shrink_rows`, and count its operations."""
-        self._counter.add_operations(2 * rows.size * len(self._basis), 2 * rows.size, 3)
-        return self.shrink_rows(rows)
-
-    def shrink_rows(self, rows: FloatArray) -> FloatArray:
         """Shrink the top directions toward the level of the others."""
-        whitened: FloatArray = (rows @ self._shrinkage) @ self._basis
+        self._counter.add_operations(2 * rows.size * len(self._basis), 2 * rows.size, 3)
+        whitened: FloatArray = np.matmul(*self.factor_shrinkage(rows))
         return np.subtract(rows, whitened, out=whitened)
+
+    def factor_shrinkage(self, rows: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return two matrices whose product `whiten_rows` subtracts from `rows`."""
+        return rows @ self._shrinkage, self._basis
 
     def add_rows(self, rows: FloatArray) -> None:
         """Rows that are all zero or not all finite change nothing."""

@@ -78,6 +78,10 @@ class VariantLearner:
         return self._learner.is_awaiting_alignment
 
     @property
+    def adapts_heads(self) -> bool:
+        return self._adapter is not None
+
+    @property
     def unused_positions(self) -> Array:
         return self._learner.labels.positions
 
@@ -111,8 +115,9 @@ class VariantLearner:
         examples, positions = examples.select_rows(rows), positions[rows]
         if self._is_enabled:
             self._trial_rows.add_examples(examples, now_s)
-            rows = ~np.isin(examples.task_indices, self._list_excluded_tasks())
-            rows &= self._focus.label_filter.select_rows(examples)
+            rows = self._focus.label_filter.select_rows(examples)
+            for task_index in self._list_excluded_tasks():
+                rows &= examples.task_indices != task_index
             rows &= (positions > labels.used.position) | ~labels.used.find_unused(positions)
             if not rows.all():
                 deferred = examples.select_rows(~rows)
