@@ -11,10 +11,15 @@ Marking the replies of a drain instead would not reach an idle connection, and w
 An independent test (a model) then found that the expired connections of a pause were still read at 320 a second, and
 reset at the exit. A drain now reads them all.
 
-**Cost.** A box with connected clients exits up to 0.1 s later. A client that reuses a connection without checking it
+Requests that were pipelined behind the crossing one still got nothing, as a reading of this journal (a model) found. The
+connection now stays open after that 503, and refuses each further request with its own: until the next check of the
+timeouts after 0.25 s, or for a drain's last 0.1 s. Up to 32 evicted connections wait like that beyond the limit.
+
+**Cost.** The FIN follows the 503 by up to 5 s. A box with connected clients exits up to 0.1 s later. A client that reuses a connection without checking it
 gets that 503 instead of a connection error, however much later.
 
-**Limits.** Requests that are pipelined behind the crossing one get only the `Connection: close`. The kernel resets a
-connection whose handshake ends between the last `accept` and the listener's shutdown.
+**Limits.** A pipeline that is sent after that time, by a client that has not read the 503, gets only that one reply.
+The kernel resets a connection whose handshake ends between the last `accept` and the listener's shutdown. Its
+client has then sent no request that the box has read, as with a connection that is refused a moment later.
 
-**Test.** `tests/box/serving/test_closing.py`.
+**Test.** `tests/box/serving/test_closing.py` and `test_connection_isolation.py`.

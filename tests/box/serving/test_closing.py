@@ -64,3 +64,16 @@ def test_drain_replies_to_the_expired_connections_of_a_pause(tmp_path, monkeypat
                 client.socket.sendall(REQUEST)
             os.kill(server.pid, signal.SIGTERM)
         assert {client.read_reply().status for client in clients} == {503}
+
+
+def test_pipeline_that_crosses_the_close_of_a_draining_box_gets_all_replies(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.server._LINGER_S", 20)
+    with run_server_process(tmp_path) as server:
+        client = server.connect()
+        client.send_request(REQUEST)
+        os.kill(server.pid, signal.SIGTERM)
+        assert select.select([client.socket], [], [], 10)[0]
+        client.socket.sendall(REQUEST * 3)
+        assert [client.read_reply().status for _ in range(3)] == [503] * 3
+        client.close()
+        assert server.wait_for_exit() == 0

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import math
 import re
 import select
 import socket
@@ -146,6 +147,16 @@ def test_incomplete_handshake_counts_as_buffered_and_times_out(tmp_path, create_
     assert (local.pool.buffered_bytes, local.pool.connections) == (0, set())
 
 
+def test_handshake_that_gets_no_turn_times_out(tmp_path, create_pool):
+    settings, _ = create_tls_settings(tmp_path)
+    local = create_pool(Mock(), create_server_context(*settings.values()))
+    _, connection = local.connect(b"\x16\3\1\x20\0")
+    local.pool.check_timeouts(time.monotonic() + 1)
+    assert local.pool.connections == {connection}
+    local.pool.check_timeouts(time.monotonic() + 11)
+    assert not local.pool.connections
+
+
 def test_refusal_follows_the_reply_of_a_queued_job(create_pool):
     local = create_pool(create_job)
     client, connection = local.connect(REQUEST + REQUEST[:5])
@@ -194,6 +205,49 @@ def test_transfer_timeout_runs_from_the_first_unread_reply(create_pool):
     local.run_loop()
     local.pool.check_timeouts(blocked_at_s + 10.0001)
     assert not local.pool.connections
+
+
+def test_connections_that_time_out_together_do_not_block_the_loop(create_pool):
+    def refuse_slowly(error):
+        refused.append(error)
+        time.sleep(0.001)
+
+    local, refused = create_pool(Mock()), []
+    for _ in range(100):
+        local.connect(REQUEST[:5])[1].refuse = refuse_slowly
+    local.pool.check_timeouts(time.monotonic() + 11)
+    assert len(refused) < 50
+    local.run_loop()
+    assert len(refused) == 100
+
+
+@pytest.mark.parametrize("request_count", [0, 1, 2, 5])
+def test_every_pipelined_request_that_crosses_an_idle_close_gets_a_reply(
+    create_pool, request_count
+):
+    local = create_pool(handler := Mock())
+    client, connection = local.connect(b"")
+    assert connection.close_if_idle(math.inf)
+    client.sendall(REQUEST * request_count)
+    local.run_loop()
+    local.pool.check_timeouts(time.monotonic() + 1)
+    assert not (local.pool.connections or handler.called)
+    with client.makefile("rb") as file:
+        assert file.read().count(b"HTTP/1.1 503") == max(request_count, 1)
+
+
+def test_evicted_connections_refuse_their_pipelines_and_hold_few_descriptors(create_pool):
+    local = create_pool(Mock())
+    clients = [local.connect(b"")[0] for _ in range(40)]
+    time.sleep(0.3)
+    assert [local.pool.evict_connection() for _ in range(41)] == [True] * 40 + [False]
+    assert (len(local.pool.connections), len(local.pool.connections_by_descriptor)) == (0, 32)
+    clients[-1].sendall(REQUEST * 3)
+    local.run_loop()
+    assert clients[-1].recv(1 << 16).count(b"HTTP/1.1 503") == 3
+    local.pool.check_timeouts(time.monotonic() + 1)
+    local.run_loop()
+    assert not local.pool.connections_by_descriptor
 
 
 def test_connection_with_unread_replies_is_not_idle(create_pool):

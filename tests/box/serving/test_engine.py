@@ -44,8 +44,29 @@ def test_zeros_of_an_invalid_image_are_not_sampled_as_a_frame(error, sample_coun
     exchange = Mock(error=error, arrival_s=0.0, deadline_s=math.inf, id="", task_indices=())
     exchange.kind.layout.pair_count = 1
     result = Mock(provenance=(1, 0, "fp32", False), labels=[0])
-    AnswerSender(engine, Mock(), None, 0.15, False).send_answers([exchange], result)
+    AnswerSender(engine, Mock(), None, False).send_answers([exchange], result)
     assert shared_state.cameras.add_frame.call_count == sample_count
+
+
+@pytest.mark.parametrize(
+    ("timeout_s", "age_s", "late_count"),
+    [(0.06, 0.05, 0), (0.06, 0.07, 1), (1e-6, 0.001, 0), (math.inf, 0.16, 1)],
+)
+def test_refusal_is_late_after_its_own_timeout(timeout_s, age_s, late_count):
+    engine, _, _ = create_engine()
+    engine.record_sent_refusal((0,), 1, 0.0, "refusal", age_s, timeout_s)
+    assert engine.counters.late["refusal"] == late_count
+
+
+@pytest.mark.parametrize(("age_s", "late_count"), [(50, 0), (70, 1)])
+def test_pipelined_answer_is_late_after_its_own_timeout(age_s, late_count):
+    (engine, _, _), now_s = create_engine(), time.monotonic()
+    exchange = Mock(error=None, arrival_s=now_s, deadline_s=now_s + 60, id="")
+    exchange.kind.layout.pair_count, exchange.connection.send_reply.return_value = 1, False
+    result = Mock(provenance=(1, 0, "fp32", False), labels=[0])
+    AnswerSender(engine, Mock(), None, False).send_answers([exchange], result)
+    exchange.connection.watch_reply.call_args.args[1](now_s + age_s)
+    assert engine.counters.late["pipeline"] == late_count
 
 
 @pytest.mark.parametrize("has_drift", [0, 1])

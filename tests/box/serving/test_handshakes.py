@@ -75,5 +75,7 @@ def test_slow_handshakes_leave_half_of_a_busy_loop_and_expire():
         loop.has_events.return_value = False
         assert queue.run_handshakes()
         assert started == ["second", "first"]
-    queue.close_expired_connections(time.monotonic())
-    assert [name for name, item in connections.items() if item.close.called] == ["old"]
+    now_s = time.monotonic()
+    assert [key for key in connections if queue.has_waited_since(connections[key], now_s)] == [
+        "old"
+    ]

@@ -98,3 +98,17 @@ def test_late_request_is_counted_although_timely_ones_are_read_with_it(tmp_path)
             time.sleep(2.1)
             requests += [send_inference(client) for _ in range(3)]
         assert 1 <= read_outcomes(requests)["late"] <= read_counters(server)["late"] <= 4
+
+
+@pytest.mark.parametrize("pause_s", [0.2, 0.8], ids=["decoded", "stale"])
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_refusal_after_a_short_timeout_counts_as_late(tmp_path, is_repeated, pause_s):
+    request = encode_inference(create_images(1), parameters={"timeout": 150_000})
+    with run_server_process(tmp_path, deadline_ms=1000) as server:
+        client, late_count = server.connect(), server.shared_state.late_count
+        client.send_request(request if is_repeated else INFERENCE)
+        previous_count = late_count[0]
+        with server.pause(pause_s):
+            client.socket.sendall(request)
+        assert client.read_reply().status == 503
+        assert late_count[0] == previous_count + 1

@@ -45,13 +45,11 @@ class AnswerSender:
         engine: InferenceEngine,
         answers: RecentAnswers,
         frames: FrameQueue | None,
-        deadline_s: float,
         has_unique_ids: bool,
     ) -> None:
         self._engine = engine
         self._answers = answers
         self._frames = frames
-        self._deadline_s = deadline_s
         self._has_unique_ids = has_unique_ids
         self._tokens = generate_tokens()
 
@@ -128,9 +126,9 @@ class AnswerSender:
     def _watch_pipeline(self, exchange: Exchange, now_s: float) -> None:
         exchange.connection.delay_swap_for(exchange)
         if now_s <= exchange.deadline_s:
-            on_sent = functools.partial(self._record_sent_answer, exchange.arrival_s)
+            on_sent = functools.partial(self._record_sent_answer, exchange.deadline_s)
             exchange.connection.watch_reply(exchange.reply_index, on_sent)
 
-    def _record_sent_answer(self, arrival_s: float, now_s: float) -> None:
-        if now_s - arrival_s > self._deadline_s:
+    def _record_sent_answer(self, deadline_s: float, now_s: float) -> None:
+        if now_s > deadline_s:
             self._engine.record_late_request(now_s, "pipeline")

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import functools
+import itertools
 import logging
 import math
 import select
@@ -12,7 +13,7 @@ import struct
 import termios
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Concatenate, ParamSpec
 
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock, UnreadInput, exclude_fin
@@ -39,6 +40,9 @@ READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher
 _TIME_SLICE_S = 0.0005
 _QUEUED_REPLY_COUNT_MAX = 8192
 _EVICTION_IDLE_MIN_S = 0.25
+# After its unrequested refusal, a connection refuses the requests in flight for at least this long.
+_LINGER_MIN_S = 0.25
+_EVICTED_CONNECTION_COUNT_MAX = 32  # that linger beyond `connection_count_max`
 _IDLE_REFUSAL = HttpError(503, "refused: connections (the box has closed this idle connection)")
 
 # Takes the connection, the body, the arrival time and the current time. It may raise `HttpError`.
@@ -92,6 +96,9 @@ class Connection:
         self._is_paused = False  # input is left unread until `_resume` runs
         self._is_closing = False  # no further request will be parsed
         self._is_refused = False  # the last reply is from `refuse`
+        # After `refuse_next_request`: the replies to further requests, and the time of that call.
+        self._crossing_replies: Iterator[bytes] | None = None
+        self._lingers_since_s = math.inf
         self._keeps_alive = True  # after the newest request
         self._has_input_ended = self._is_shut_down = self._is_closed = False
         self._accepted_at_s = time.monotonic()
@@ -189,6 +196,7 @@ class Connection:
         if not is_drained:
             self._defer_read()
         is_busy = self._output or self._is_paused or self._is_closing or self._reader.is_incomplete
+        is_busy = is_busy or self._crossing_replies is not None
         if tls := self._tls:
             is_busy = is_busy or tls.awaits_hello or tls.has_input_ended or tls.handshake_bytes > 0
         self.is_plain = is_drained and len(self.replies) < 2 and not is_busy
@@ -314,9 +322,17 @@ class Connection:
         self.refuse(error)
 
     def refuse_next_request(self, error: HttpError) -> None:
-        """Call this before `close`. A request that is already on its way then has a reply."""
-        if not self._is_closing:
-            self.refuse(error)
+        """Announce the close with `error`, which also answers each request that is in flight.
+
+        The first has that reply whenever it arrives. The others get theirs until `close`.
+        """
+        if self._is_closing or self._crossing_replies is not None:
+            return
+        reply = mark_last_reply(error.encode_reply())
+        self._crossing_replies = itertools.chain([b""], itertools.repeat(reply))
+        self._lingers_since_s, self.is_plain = time.monotonic(), False
+        self.replies.append(reply)
+        self.flush()
 
     def get_replies(self) -> Sequence[Reply]:
         """Return the unsent replies to complete requests, in order."""
@@ -331,25 +347,34 @@ class Connection:
         return self.read_at_s, self._accepted_at_s
 
     def close_if_idle(self, since_s: float) -> bool:
-        """Return whether the connection has had no request since `since_s`, and so was closed."""
+        """Return whether the connection has had no request since `since_s`, and so is closing.
+
+        A second call closes it at once.
+        """
         if self.replies or self._output or self._is_paused or max(self.get_idle_order()) > since_s:
             return False
         with contextlib.suppress(OSError):
             if self.socket.recv(1, socket.MSG_PEEK):
                 return False
+        was_lingering = self._crossing_replies is not None
         self.refuse_next_request(_IDLE_REFUSAL)
-        self.close()
+        if was_lingering or self._is_closing:
+            self.close()
         return True
 
     def check_timeouts(self, now_s: float) -> None:
         settings = self._pool.settings
         started_at_s = self._pool.blocked_connections.get(self, self._transfer_started_at_s)
-        if now_s - started_at_s > settings.transfer_timeout_s:
+        if now_s - self._lingers_since_s > _LINGER_MIN_S or self._pool.handshakes.has_waited_since(
+            self, now_s - settings.transfer_timeout_s
+        ):
+            self.close()
+        elif now_s - started_at_s > settings.transfer_timeout_s:
             if self._is_closing or self._output:
                 self.close()
                 return
             self.refuse(self._create_timeout_error())
-        else:
+        elif self._crossing_replies is None:
             self.close_if_idle(now_s - settings.idle_timeout_s)
 
     def close(self) -> None:
@@ -370,6 +395,8 @@ class Connection:
 
     def _call_handler(self, handler: Handler, body: Body, arrival_s: float, now_s: float) -> Reply:
         """If the request becomes a job, pause the connection until its end."""
+        if self._crossing_replies is not None:
+            return next(self._crossing_replies)
         try:
             result = handler(self, body, arrival_s, now_s)
         except Exception as error:
@@ -576,6 +603,8 @@ class ConnectionPool:
         self.receiving_connections: dict[Connection, None] = {}
         self._eviction_order: list[Connection] = []  # the next to be evicted is last
         self._sorted_at_s = -math.inf
+        self._evicted_connections: dict[Connection, None] = {}  # not in `connections`; oldest first
+        self._unchecked_connections: list[Connection] = []  # by the running `check_timeouts`
         self.buffered_bytes = self.unsent_bytes = 0
         self.refusal_counts: dict[str, int] = Counter()  # by reason
         self.on_late_refusal: Callable[[float], object] = lambda now_s: None
@@ -612,18 +641,38 @@ class ConnectionPool:
             self._eviction_order = sorted(self.connections, key=Connection.get_idle_order)[::-1]
             self._sorted_at_s = now_s
         while self._eviction_order:
-            if self._eviction_order.pop().close_if_idle(now_s - _EVICTION_IDLE_MIN_S):
+            connection, evicted = self._eviction_order.pop(), self._evicted_connections
+            if connection not in self.connections:
+                continue
+            if connection.close_if_idle(now_s - _EVICTION_IDLE_MIN_S):
+                if connection in self.connections:
+                    self.connections.remove(connection)
+                    evicted[connection] = None
+                if len(evicted) > _EVICTED_CONNECTION_COUNT_MAX:
+                    next(iter(evicted)).close()
                 return True
         return False
 
     def check_timeouts(self, now_s: float) -> None:
-        self.handshakes.close_expired_connections(now_s - self.settings.transfer_timeout_s)
-        for connection in list(self.connections):
-            connection.check_timeouts(now_s)
+        """Thousands may expire together, so the event loop continues this in time slices."""
+        if not self._unchecked_connections:
+            self._unchecked_connections = [*self.connections, *self._evicted_connections]
+            self._check_connections(now_s)
+
+    def _check_connections(self, now_s: float) -> None:
+        slice_end_s = time.monotonic() + _TIME_SLICE_S
+        while self._unchecked_connections:
+            connection = self._unchecked_connections.pop()
+            if connection in self.connections or connection in self._evicted_connections:
+                connection.check_timeouts(now_s)
+            if self._unchecked_connections and time.monotonic() > slice_end_s:
+                self.loop.defer(functools.partial(self._check_connections, now_s))
+                return
 
     def remove_connection(self, connection: Connection, descriptor: int) -> None:
         self.loop.unregister(descriptor)
         self.connections.discard(connection)
+        self._evicted_connections.pop(connection, None)
         self.handshakes.remove_connection(connection)
         del self.connections_by_descriptor[descriptor]
         self.blocked_connections.pop(connection, None)

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 _LOG_INTERVAL_S = 1.0
 # Admission stops once repairs of the plan have displaced a reservation for this many deadlines.
 _RESERVATION_DEADLINE_COUNT = 4
+# No box keeps a shorter timeout, so a client that sets one must not make the box count as late.
+_LATE_REFUSAL_AGE_MIN_S = 0.01
 _DEFERRED_ROW_COUNT_MAX = 16  # a larger request may need the device's thread
 
 
@@ -238,9 +240,11 @@ class InferenceEngine:
         arrival_s: float,
         late_cause: str,
         now_s: float,
+        timeout_s: float = math.inf,
     ) -> None:
         """A refusal after the deadline counts as a late request, and not as refused rows."""
-        if now_s - arrival_s > self._deadline_s:
+        age_s = now_s - arrival_s
+        if age_s > self._deadline_s or (age_s > timeout_s and age_s > _LATE_REFUSAL_AGE_MIN_S):
             self.record_late_request(now_s, late_cause)
             self.counters.count_failure(task_indices, row_count)
             return

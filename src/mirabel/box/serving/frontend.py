@@ -47,9 +47,7 @@ class HttpFrontend:
         )
         self._frames = frames = _open_frames(config, model, shared_state)
         deadline_s = config.fleet.deadline_ms / 1000
-        engine.responder = AnswerSender(
-            engine, answers, frames, deadline_s, settings.unique_request_ids
-        )
+        engine.responder = AnswerSender(engine, answers, frames, settings.unique_request_ids)
         inference = InferenceEndpoint(
             model, engine, deadline_s, serving.batch_rows_max, serving.tasks
         )

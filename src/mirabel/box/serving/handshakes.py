@@ -60,10 +60,8 @@ class HandshakeQueue:
             self._yields_until_s = 2 * now_s - start_s
         return bool(self._waiting)
 
-    def close_expired_connections(self, since_s: float) -> None:
-        for connection, added_at_s in list(self._waiting.items()):
-            if added_at_s < since_s:
-                connection.close()
+    def has_waited_since(self, connection: Handshake, since_s: float) -> bool:
+        return self._waiting.get(connection, math.inf) < since_s
 
 
 def _has_client_left(client: socket.socket) -> bool:

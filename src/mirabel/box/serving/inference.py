@@ -1,6 +1,7 @@
 """The inference routes: decode any request, and submit it to the engine."""
 
 import functools
+import math
 import time
 from collections.abc import Mapping
 
@@ -24,7 +25,7 @@ from mirabel.box.serving.protocol import (
     parse_request,
 )
 from mirabel.box.serving.refusals import REFUSAL_REPLIES
-from mirabel.box.serving.row_counts import find_row_count
+from mirabel.box.serving.row_counts import find_fields
 from mirabel.box.serving.task_defaults import TaskDefaults
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
@@ -125,7 +126,7 @@ class InferenceEndpoint:
             for template in templates:
                 if match := template.match_body(data):
                     if reason:
-                        return self._refuse(reason, connection, arrival_s, template.kind.layout)
+                        return self._refuse(reason, connection, arrival_s, template.kind)
                     return self._submit(route, connection, template.kind, match, arrival_s, now_s)
         if reason:
             return self._refuse_undecoded(reason, (route, connection, decoder, body, arrival_s))
@@ -148,11 +149,11 @@ class InferenceEndpoint:
         return decoder
 
     def _refuse(
-        self, reason: str, connection: Connection, arrival_s: float, layout: Layout
+        self, reason: str, connection: Connection, arrival_s: float, kind: RequestKind
     ) -> bytes:
-        tasks, row_count = layout.task_indices, layout.row_count
+        tasks, row_count = kind.layout.task_indices, kind.layout.row_count
         self._engine.count_refusal(reason, tasks, row_count)
-        return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
+        return self._create_refusal(reason, connection, arrival_s, tasks, row_count, kind.timeout_s)
 
     def _create_refusal(
         self,
@@ -161,8 +162,9 @@ class InferenceEndpoint:
         arrival_s: float,
         task_indices: tuple[int, ...],
         row_count: int = 1,
+        timeout_s: float = math.inf,
     ) -> bytes:
-        record = self._engine.record_sent_refusal
+        record = functools.partial(self._engine.record_sent_refusal, timeout_s=timeout_s)
         if connection.replies:
             on_sent = functools.partial(record, task_indices, row_count, arrival_s, "pipeline")
             if connection.watch_reply(connection.get_reply_index(), on_sent):
@@ -172,13 +174,16 @@ class InferenceEndpoint:
 
     def _refuse_undecoded(self, reason: str, request: _UndecodedRequest) -> bytes:
         route, connection, decoder, body, arrival_s = request
-        row_count = find_row_count(body, route.json_bytes, route.head.is_compressed)
+        row_count, timeout_s = find_fields(body, route.json_bytes, route.head.is_compressed)
         if row_count is None:  # decompressing all of it would cost as much as an answer
             row_count = decoder.compressed_row_count if route.head.is_compressed else 1
         if not 1 <= row_count <= self.row_count_max:
             row_count = 1
-        self._engine.count_refusal(reason, decoder.task_indices, row_count)
-        return self._create_refusal(reason, connection, arrival_s, decoder.task_indices, row_count)
+        tasks = decoder.task_indices
+        if len(tasks) == 1:  # otherwise its outputs select the tasks, and so their deadline
+            timeout_s = self._defaults.get_timeout_s((route.model_name,), timeout_s)
+        self._engine.count_refusal(reason, tasks, row_count)
+        return self._create_refusal(reason, connection, arrival_s, tasks, row_count, timeout_s)
 
     def _check_arrival(self, request: _UndecodedRequest, now_s: float) -> bytes | None:
         _, _, decoder, _, arrival_s = request
@@ -279,7 +284,7 @@ class InferenceEndpoint:
         if arrival_s > kind.recorded_until_s and not kind.record_camera(engine.cameras, arrival_s):
             return _CAMERA_LIMIT_REPLY
         if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):
-            return self._refuse("no_model", connection, arrival_s, layout)
+            return self._refuse("no_model", connection, arrival_s, kind)
         exchange = Exchange(
             layout.task_indices,
             layout.row_count,
@@ -300,6 +305,6 @@ class InferenceEndpoint:
         )
         is_pipelined = exchange.reply_index > connection.flushed_count
         if reason := engine.submit(exchange, now_s, layout.output_s, kind.priority, is_pipelined):
-            tasks, row_count = layout.task_indices, layout.row_count
-            return self._create_refusal(reason, connection, arrival_s, tasks, row_count)
+            rows = (layout.task_indices, layout.row_count)
+            return self._create_refusal(reason, connection, arrival_s, *rows, kind.timeout_s)
         return exchange

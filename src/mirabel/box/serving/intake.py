@@ -152,7 +152,10 @@ class Intake:
                 index, now_s = index + 1, time.monotonic()
             for exchange, reason in refusals:
                 rows, sent_at_s = (exchange.task_indices, exchange.row_count), time.monotonic()
-                engine.record_sent_refusal(*rows, exchange.arrival_s, "refusal", sent_at_s)
+                timeout_s = exchange.kind.timeout_s
+                engine.record_sent_refusal(
+                    *rows, exchange.arrival_s, "refusal", sent_at_s, timeout_s
+                )
                 if not exchange.connection.send_reply(exchange, REFUSAL_REPLIES[reason], False):
                     exchange.connection.flush()
         return True

@@ -1,5 +1,6 @@
-"""Find a refused request's row count, in a time that does not grow with its size."""
+"""Find a refused request's row count and timeout, in a time that does not grow with its size."""
 
+import math
 import re
 import zlib
 
@@ -8,15 +9,22 @@ from mirabel.box.serving.http import Body
 _SEARCHED_BYTES = 2048  # at each end of JSON that is not parsed
 _INFLATED_BYTES = 32 << 10  # about 0.1 ms
 _SHAPE_FIELD = re.compile(rb'"shape"\s*+:\s*+\[\s*+([0-9]{1,9})')
+_TIMEOUT_FIELD = re.compile(rb'"timeout"\s*+:\s*+([1-9][0-9]{0,18})')
 
 
-def find_row_count(body: Body, json_bytes: int | None, is_compressed: bool) -> int | None:
-    """Return the first dimension of a "shape" near either end of the JSON, if it has one there."""
+def find_fields(
+    body: Body, json_bytes: int | None, is_compressed: bool
+) -> tuple[int | None, float]:
+    """Return the first dimension of a "shape", or None, and the "timeout" in seconds, or infinity.
+
+    Only the two ends of the JSON are searched.
+    """
     view = memoryview(body)
     text = (_decompress_prefix(view) if is_compressed else view)[:json_bytes]
-    search = _SHAPE_FIELD.search
-    field = search(text, 0, _SEARCHED_BYTES) or search(text[-_SEARCHED_BYTES:])
-    return int(field[1]) if field else None
+    if len(text) > 2 * _SEARCHED_BYTES:
+        text = memoryview(b"\0".join((text[:_SEARCHED_BYTES], text[-_SEARCHED_BYTES:])))
+    shape, timeout = _SHAPE_FIELD.search(text), _TIMEOUT_FIELD.search(text)
+    return int(shape[1]) if shape else None, 1e-6 * int(timeout[1]) if timeout else math.inf
 
 
 def _decompress_prefix(body: memoryview) -> memoryview:

@@ -54,7 +54,7 @@ def warm_up(
         engine.core = ReplayCore(serving, deadline_s, copy.copy(latency))
         engine.loaded, engine.closed_reason = loaded, None
         answers = create_recent_answers(model, None, settings.label_timeout_s)
-        engine.responder = AnswerSender(engine, answers, None, deadline_s, False)
+        engine.responder = AnswerSender(engine, answers, None, False)
         inference = InferenceEndpoint(model, engine, deadline_s, serving.batch_rows_max)
 
         def route_request(head: RequestHead) -> Handler:

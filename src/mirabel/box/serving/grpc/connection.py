@@ -59,6 +59,11 @@ class NewConnection(Connection):
         self._engine = engine
         self._stream_table = stream_table
 
+    def refuse_next_request(self, error: HttpError) -> None:
+        connection: Connection = self
+        connection.__class__ = Connection  # the refusal is in HTTP/1.1
+        connection.refuse_next_request(error)
+
     def _handle_requests(self, now_s: float) -> None:
         connection: Connection = self
         if self._reader.buffer.startswith(_PREFACE_START):
@@ -120,6 +125,11 @@ class GrpcConnection(Connection):
         self._is_closing, self._transfer_started_at_s = True, math.inf
         self._discard_input()
         self.flush()
+
+    def refuse_next_request(self, error: HttpError) -> None:
+        """GOAWAY tells the client which calls to send again."""
+        if not self._is_closing:
+            self.refuse(error)
 
     def release_input(self, error: HttpError) -> None:
         """Other clients may share the connection, so only the oldest incomplete call ends."""
