@@ -10,16 +10,49 @@ Give the boxes a core for every 3,000. If `emulator_lag_s` nears a box's timeout
 `delivery_cpu_s` fills their cores, the figures are those of the emulator.
 """
 
+import contextlib
 import json
+import threading
+
+from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.rounds.large_fleet import FAULT_SIGNALS, create_fleet_parser, run_large_fleet
 from benchmarks.rounds.measurement import print_result
+from mirabel.cluster.operator_client import ReplicaUnavailableError
 
 SUMMARY_KEYS = (
     *("fault", "with_version", "last_version_s", "uploads", "counted", "commit_after_end_s"),
     *("delivered_p99_s", "delivery_cpu_s", "failed_reports", "emulator_lag_s", "cores", "steal_s"),
-    *("status_s", "boxes_s", "explain_s", "dashboard_s"),
+    *("status_s", "boxes_s", "explain_s", "dashboard_s", "silent_max", "polls"),
 )
+POLL_INTERVAL_S = 5
+
+
+@contextlib.contextmanager
+def watch_silent_boxes(operator):
+    """Yield a list that gets each replica's count of silent boxes, every few seconds."""
+    counts, has_ended = [], threading.Event()
+
+    def poll_replicas():
+        while not has_ended.wait(POLL_INTERVAL_S):
+            for url in operator.config.coordinator_urls:
+                with contextlib.suppress(ReplicaUnavailableError):
+                    text = operator.send_request(url, "GET", "/metrics").decode()
+                    counts.extend(
+                        sample.value
+                        for family in text_string_to_metric_families(text)
+                        for sample in family.samples
+                        if family.name == "mirabel_fleet_boxes"
+                        and sample.labels["state"] == "silent"
+                    )
+
+    thread = threading.Thread(target=poll_replicas)
+    thread.start()
+    try:
+        yield counts
+    finally:
+        has_ended.set()
+        thread.join()
 
 
 def main():
@@ -42,7 +75,9 @@ def main():
             record_result(fleet.time_queries())
             for fault in options.faults:
                 name = None if fault == "none" else fault
-                record_result(fleet.play_round(name, options.fault_lead_s))
+                with watch_silent_boxes(fleet.operator) as counts:
+                    figures = fleet.play_round(name, options.fault_lead_s)
+                record_result(figures | {"silent_max": max(counts), "polls": len(counts)})
             record_result(fleet.time_queries())
     finally:
         for figures in json.loads(json.dumps(results), parse_float=lambda x: round(float(x), 1)):
