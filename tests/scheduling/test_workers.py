@@ -122,3 +122,26 @@ def test_repair_after_a_stall_keeps_whole_batches():
     while not core.submit("request", (0,), 1, 0.0, DEADLINE_S, 0.0):
         pass
     assert min(core.start_batch(0.08).row_count for _ in range(4)) > 10
+
+
+def test_backlog_of_input_goes_before_a_batch_that_has_slack():
+    can_postpone = []
+    for core in map(create_core, (1, 2)):
+        core.submit("first", (0,), 1, 0.0, DEADLINE_S, 0.0)
+        core.finish_batch(ROW_S, ROW_S, batch=core.start_batch(0.0))
+        core.has_backlog = lambda: True
+        core.submit("second", (0,), 1, ROW_S, ROW_S + DEADLINE_S, ROW_S)
+        can_postpone.append(core.can_postpone_batch(ROW_S))
+    assert can_postpone == [True, True]
+
+
+def test_backlog_of_input_gets_the_last_core_only_while_the_plan_has_slack():
+    core = create_core(2)
+    core.submit("first", (0,), 1, 0.0, DEADLINE_S, 0.0)
+    core.finish_batch(ROW_S, ROW_S, batch=core.start_batch(0.0))
+    core.has_backlog = lambda: True
+    core.submit("second", (0,), 1, ROW_S, ROW_S + DEADLINE_S, ROW_S)
+    assert core.start_batch(ROW_S)
+    assert core.submit("third", (0,), 1, ROW_S, ROW_S + DEADLINE_S, ROW_S) is None
+    assert core.start_batch(ROW_S) is None
+    assert core.start_batch(ROW_S + 0.04)

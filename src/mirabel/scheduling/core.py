@@ -371,7 +371,7 @@ class ServingCore(Generic[R]):
 
         Each of those requests needs its reply in time too, even if that is a refusal.
         """
-        if self.is_replaying or self._is_parallel or not self.has_backlog():
+        if self.is_replaying or not self.has_backlog():
             return False
         if now_s - self._free_at_s > _INPUT_FRACTION * self._deadline_s:
             return False
@@ -525,7 +525,8 @@ class ServingCore(Generic[R]):
             return False
         if running[0].is_reservation or plan.batches[0].is_reservation:
             return False
-        if len(running) == self.latency.worker_count - 1 and self._withhold_worker(now_s):
+        is_last = len(running) == self.latency.worker_count - 1  # the event loop may need its core
+        if is_last and (self._withhold_worker(now_s) or self.can_postpone_batch(now_s)):
             return False
         # Requests that were admitted before a drain was planned may have no time for it.
         return not plan.is_draining or plan.compute_slack(now_s) < -self.host.guard_s

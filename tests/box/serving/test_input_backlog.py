@@ -4,6 +4,7 @@ import contextlib
 import select
 import socket
 import time
+from contextlib import ExitStack
 from unittest.mock import MagicMock, Mock
 
 import numpy as np
@@ -323,3 +324,22 @@ def test_light_route_is_decoded_beside_a_surge_and_both_get_a_limited_time(clock
     run_jobs_until(runner, clock, lambda: not runner.job_count)
     assert replies["light"] == [b"done"] * 10
     assert replies["surge"].count(b"done") * step_count * 0.0004 < 0.35 * clock.now_s
+
+
+def test_lasting_backlog_of_new_connections_does_not_starve_the_oldest(clock, monkeypatch):
+    """Each takes 1 ms to read, and as many arrive meanwhile."""
+
+    def read_slowly(accepted):
+        clock.advance_time(0.001)
+        clients.append(stack.enter_context(socket.create_connection(accepted.getsockname())))
+        return add_connection(accepted)
+
+    monkeypatch.setattr("mirabel.box.serving.acceptor.measure_ages", lambda _: (0.0, 0.0))
+    with queue_connections(40, 0.15) as (acceptor, _, clients, addresses), ExitStack() as stack:
+        add_connection, acceptor._pool.add_connection = acceptor._pool.add_connection, read_slowly
+        while clock.now_s < 0.1:
+            acceptor.accept_connections()
+        assert {client.getsockname() for client in clients[:40]} <= set(addresses)
+        acceptor._pool.add_connection = add_connection
+        acceptor.stop_listening()
+        acceptor.read_remaining_connections()

@@ -1,5 +1,6 @@
-"""Accept connections, within the limit and newest first, and run their TLS handshakes."""
+"""Accept connections, within the limit and by deadline, and run their TLS handshakes."""
 
+import bisect
 import contextlib
 import ctypes
 import errno
@@ -8,6 +9,7 @@ import functools
 import itertools
 import logging
 import math
+import operator
 import os
 import resource
 import socket
@@ -25,13 +27,15 @@ _LISTEN_BACKLOG = 4096
 _ACCEPT_COUNT_MAX = 256
 _TIME_SLICE_S = 0.0025
 _BACKLOG_CONNECTION_COUNT = 8
+_WAIT_FRACTION_MAX = 0.15  # of the deadline; a connection that has waited longer goes first
+_NEWEST_TURN_INTERVAL = 8  # so that some requests are answered, however long the backlog
 # Connections that are already late are read at this pace, which takes a few per cent of a core.
 _EXPIRED_READ_COUNT, _EXPIRED_INTERVAL_S = 8, 0.025
 # Connections over the limit stay open until the client has read their refusal, up to this many.
 _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
 _REQUEST_LINE_BYTES_MAX = 512
-_libc = ctypes.CDLL(None, use_errno=True)
+_libc = ctypes.PyDLL(None, use_errno=True)  # keeps the GIL, which a worker would take each time
 
 
 def count_connection_descriptors() -> int:
@@ -51,6 +55,9 @@ class Acceptor:
     Taking them in order would make new requests late too, so the whole queue is accepted quickly
     and the newest connections are read first. Those that were late before that began are read
     slowly, unless a new request arrives on them.
+
+    In a lasting backlog that order would starve the oldest, so they get most turns once they have
+    waited for a part of the deadline, and until it has passed.
     """
 
     def __init__(self, listener: socket.socket, pool: ConnectionPool, deadline_s: float) -> None:
@@ -60,7 +67,8 @@ class Acceptor:
         self._listener: socket.socket | None = None
         self._pool = pool
         self._wrap_descriptor = functools.partial(socket.socket, listener.family, listener.type, 0)
-        self._waiting: list[tuple[int, HttpError | None]] = []  # by descriptor
+        self._waiting: list[tuple[float, int, HttpError | None]] = []  # since when, and descriptor
+        self._turn_count = 0
         self._expired: dict[socket.socket, HttpError | None] = {}
         self._expired_read_at_s = -math.inf
         self._backlog_since_s = math.inf  # when work on the present listen queue began
@@ -91,17 +99,18 @@ class Acceptor:
         self._backlog_since_s = min(self._backlog_since_s, time.monotonic())
         is_drained, now_s = self._accept_queue(_ACCEPT_COUNT_MAX), time.monotonic()
         while self._waiting:
-            descriptor, refusal = self._waiting.pop()
+            index = self._select_connection(now_s)
+            accepted_at_s, descriptor, refusal = self._waiting.pop(index)
             client = self._wrap_descriptor(descriptor)
-            arrival_s = -measure_ages(client)[1] + time.monotonic()
-            if arrival_s + self._deadline_s >= self._backlog_since_s:
-                self._read_connection(client, refusal)
+            measured_at_s, ages_s = time.monotonic(), measure_ages(client)
+            if measured_at_s - ages_s[1] + self._deadline_s >= self._backlog_since_s:
+                self._read_connection(client, refusal, measured_at_s, ages_s)
             elif is_drained:
                 self._expired[client] = refusal
                 handler = functools.partial(self._handle_expired_events, client)
                 self._pool.loop.register(client.fileno(), handler)
             else:  # every request that can still be on time is behind this one
-                self._waiting.append((client.detach(), refusal))
+                self._waiting.insert(index, (accepted_at_s, client.detach(), refusal))
                 self._accept_queue(_LISTEN_BACKLOG)
                 break
             if time.monotonic() > now_s + _TIME_SLICE_S:
@@ -137,11 +146,27 @@ class Acceptor:
         while self._waiting or self._expired:
             self.accept_connections()
 
+    def _select_connection(self, now_s: float) -> int:
+        """Return the index in `_waiting` of the next connection to read."""
+        waiting, due_s = self._waiting, now_s - _WAIT_FRACTION_MAX * self._deadline_s
+        self._turn_count += 1
+        if waiting[0][0] < due_s and self._turn_count % _NEWEST_TURN_INTERVAL:
+            index = bisect.bisect(waiting, now_s - self._deadline_s, key=operator.itemgetter(0))
+            if index < len(waiting) and waiting[index][0] < due_s:
+                return index
+        return len(waiting) - 1
+
     def _schedule_turn(self) -> None:
         self.resume_at_s = -math.inf
 
-    def _read_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
-        now_s, (connection_age_s, input_age_s) = time.monotonic(), measure_ages(client)
+    def _read_connection(
+        self,
+        client: socket.socket,
+        refusal: HttpError | None,
+        now_s: float,
+        ages_s: tuple[float, float],
+    ) -> None:
+        connection_age_s, input_age_s = ages_s
         connection = self._pool.add_connection(client)
         if refusal is not None:
             if input_age_s > self._deadline_s and _has_inference_request(client):
@@ -152,7 +177,9 @@ class Acceptor:
 
     def _read_expired_connection(self, client: socket.socket) -> None:
         self._pool.loop.unregister(client.fileno())
-        self._read_connection(client, self._expired.pop(client))
+        self._read_connection(
+            client, self._expired.pop(client), time.monotonic(), measure_ages(client)
+        )
 
     def _handle_expired_events(self, client: socket.socket, mask: int) -> None:
         if measure_ages(client)[1] <= self._deadline_s:
@@ -178,11 +205,11 @@ class Acceptor:
         unread_count = len(self._waiting) + len(self._expired)
         excess_count = len(self._pool.connections) + unread_count - self._count_max
         if excess_count < 0 or self._pool.evict_connection():
-            self._waiting.append((descriptor, None))
+            self._waiting.append((time.monotonic(), descriptor, None))
             return
         self._pool.refusal_counts["connections"] += 1
         if excess_count < _REFUSED_CONNECTION_COUNT_MAX and self._pool.tls_context is None:
-            self._waiting.append((descriptor, self._refusal))
+            self._waiting.append((time.monotonic(), descriptor, self._refusal))
         else:
             os.close(descriptor)
 

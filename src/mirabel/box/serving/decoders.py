@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.inputs import get_cpu_slowdown
+from mirabel.box.serving.priority import yield_to_event_loop
 from mirabel.common.allocator import keep_freed_memory, release_free_memory
 from mirabel.common.errors import InputError
 from mirabel.common.processes import exit_with_parent, fork_process
@@ -131,6 +132,7 @@ def _set_timeout(connection: socket.socket, timeout_s: float) -> None:
 def _serve_requests(connection: socket.socket) -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # the server still drains
         signal.signal(signal_number, signal.SIG_IGN)
+    yield_to_event_loop(os.getppid())
     # The listener, and the lock on the data directory, must close with the server.
     os.closerange(3, connection.fileno())
     os.closerange(max(3, connection.fileno() + 1), os.sysconf("SC_OPEN_MAX"))

@@ -20,6 +20,7 @@ _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _CROWDED_WAIT_S = 0.0015
 _STAT_BYTES_MAX = 1 << 16  # about 600 cores
+_WORKER_NICENESS = 2
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -47,6 +48,16 @@ def lower_priority(niceness: int) -> None:
     os.nice(niceness)
     if niceness and is_real_time():
         set_real_time_level(0, SERVER_REAL_TIME_PRIORITY - 1)
+
+
+def yield_to_event_loop(server_pid: int) -> None:
+    """Put the calling thread just below the server's loop, which must still reply to every request.
+
+    A larger step makes the workers share one core, and their batches late.
+    """
+    with contextlib.suppress(PermissionError):
+        niceness = os.getpriority(os.PRIO_PROCESS, server_pid) + _WORKER_NICENESS
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
 
 
 def set_real_time_level(thread_id: int, level: int) -> None:

@@ -19,6 +19,7 @@ from mirabel.box.serving.batches import (
 )
 from mirabel.box.serving.decoders import Decoders
 from mirabel.box.serving.device import Completion, Device
+from mirabel.box.serving.priority import yield_to_event_loop
 from mirabel.box.serving.reservations import Reservation
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.plan import Batch
@@ -44,7 +45,9 @@ class WorkerPool:
         self._device = device
         self._wake_descriptor = wake_descriptor
         self._end_batch = end_batch
-        self._executor = ThreadPoolExecutor(worker_count, "worker")
+        self._executor = ThreadPoolExecutor(
+            worker_count, "worker", yield_to_event_loop, (os.getpid(),)
+        )
         self._ended: deque[tuple[Batch[Inference], list[Inference], Completion]] = deque()
         self._reservation: Reservation | None = None  # while it has every worker
         self._running_count = 0
