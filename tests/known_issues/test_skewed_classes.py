@@ -1,15 +1,8 @@
 """Cameras and labels that have one class."""
 
-from tests.learning.test_class_prior import measure_skewed_round
 from tests.support.alignment import Fleet, create_frames
 from tests.support.known_issues import mark_known_issue
 from tests.support.scales import measure_errors
-
-
-@mark_known_issue("with no gate data, a model that trains whole has no class mix to keep")
-def test_labels_of_one_class_do_not_harm_a_model_with_no_gate_data():
-    before, after = measure_skewed_round(1.0, None)
-    assert after <= before + 0.005
 
 
 def create_fog_of_one_texture(seed):

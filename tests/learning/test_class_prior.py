@@ -109,10 +109,54 @@ def measure_skewed_round(share, gate_data):
     return [measure_errors(model, item, test_data)[0] for item in (weights, trained)]
 
 
-@pytest.mark.parametrize("share", [1.0, 0.9])
-def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share):
-    before, after = measure_skewed_round(share, learning.create_data(300, 1))
+@pytest.mark.parametrize("has_gate_data", [True, False])
+@pytest.mark.parametrize("share", [1.0, 0.97, 0.9, 0.7])
+def test_model_that_trains_whole_keeps_the_classes_that_a_box_rarely_sees(share, has_gate_data):
+    before, after = measure_skewed_round(
+        share, learning.create_data(300, 1) if has_gate_data else None
+    )
     assert after <= before + 0.005
+
+
+def start_prior(task, gate_labels=None):
+    model = load_model(msgspec.structs.replace(learning.SMALL_SPEC, tasks=(task,)))
+    prior = ClassPrior(model)
+    prior.start_round(model.initialize_weights(0))
+    if gate_labels is not None:
+        prior.set_reference(encode_class_mix([task], [gate_labels]))
+    prior.count_labels(np.zeros(200, int))
+    return model, prior
+
+
+@pytest.mark.parametrize("kind", ["classification", "count", "multi_label"])
+def test_labels_of_one_class_give_no_gradient_with_no_gate_data(kind):
+    model, prior = start_prior(TASKS_AND_LABELS[kind][0])
+    outputs, zeros = np.full((16, model.class_count_max), 0.25, np.float32), np.zeros(16, int)
+    assert not prior.compute_errors(model.compute_errors, outputs, zeros, zeros).any()
+    assert prior.compute_errors(model.compute_errors, outputs, np.arange(16) % 2, zeros).any()
+
+
+@pytest.mark.parametrize("model_share", [0.5, 0.9])
+def test_model_with_no_gate_data_keeps_its_own_class_mix(model_share):
+    model, prior = start_prior(TaskSpec("task", 2))
+    outputs = np.tile(np.float32([model_share, 1 - model_share]), (20, 1))
+    for _ in range(6):
+        labels = (np.arange(20) < 2).astype(int)
+        errors = prior.compute_errors(model.compute_errors, outputs, labels, 0 * labels)
+        assert abs(errors.mean(axis=0)).max() < 0.05
+
+
+@pytest.mark.parametrize(("probability", "is_shortened"), [(0.95, True), (0.5, False)])
+def test_update_of_few_classes_is_shortened_only_if_the_model_is_mostly_right(
+    probability, is_shortened
+):
+    model, prior = start_prior(TaskSpec("task", 4), np.arange(4))
+    labels = np.arange(32) % 2
+    outputs = np.float32(
+        [[probability, 1 - probability, 0, 0], [1 - probability, probability, 0, 0]]
+    )
+    prior.compute_errors(model.compute_errors, outputs[labels], labels, 0 * labels)
+    assert prior.update_fraction < 0.5 if is_shortened else prior.update_fraction == 1
 
 
 def test_variant_that_trains_whole_takes_a_part_of_the_step_of_three_labels():

@@ -5,6 +5,7 @@ by Bayes' rule, and the model itself keeps the mix of the gate's data. A class t
 not see gets no gradient, so labels of one class give none. See journal/bug-one-class-labels.md.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -29,6 +30,12 @@ _PROBABILITY_MIN = 1e-30
 # Drawing frames by weight raises a category's share in a batch by up to about this factor.
 _REBALANCING_RATIO_MAX = 4.0
 _COVERAGE_MIN = 0.85
+# From this mean error on, a step repairs more than it overfits, so the update is not shortened.
+_FULL_UPDATE_ERROR = 0.25
+# With no reference, this many equal labels of a task that is no classification give no gradient.
+_CONSTANT_LABEL_COUNT_MIN = 8
+_FIT_DECAY = 1 - 1 / _WINDOW_LABEL_COUNT  # for each label
+_FIT_PROBABILITY_MIN = 0.02  # bounds the evidence of one confidently wrong answer
 
 # Has the arguments and the result of `TaskHeads.compute_errors`.
 ErrorFunction = Callable[[FloatArray, Array, Array], FloatArray]
@@ -57,7 +64,11 @@ class _Correction:
 
 
 class ClassPrior:
-    """Changes nothing for a task whose mix in the gate's data is unknown."""
+    """Before `start_round`, it changes nothing for a task whose mix in the gate's data is unknown.
+
+    Afterwards such a classification is assumed to have equal shares, unless the model's own outputs
+    fit the labels better than the corrected ones. The model then has the box's mix already.
+    """
 
     def __init__(self, model: Model) -> None:
         self._model = model
@@ -67,22 +78,30 @@ class ClassPrior:
         self._windows = [deque[int](maxlen=_WINDOW_LABEL_COUNT) for _ in model.spec.tasks]
         # By task: the labels since its last drift. A window may repeat each of them many times.
         self._label_counts = np.zeros(model.task_count, np.int64)
+        # By task with an assumed reference: how much the correction raises the log likelihood.
+        self._likelihood_gains: dict[int, float] = {}
+        self._unreferenced_tasks: set[int] = set()  # of the other kinds
         self._coverage_sum, self._row_count = 0.0, 0  # over the round's labels with a gradient
+        self._error_sum = 0.0
 
     @property
     def update_fraction(self) -> float:
         """Steps overfit the few labels of classes that a box rarely sees, so they count in part."""
-        return (self._coverage_sum / self._row_count) ** 2 if self._row_count else 1.0
+        if self._row_count == 0:
+            return 1.0
+        severity = min(self._error_sum / self._row_count / _FULL_UPDATE_ERROR, 1.0)
+        return math.pow(self._coverage_sum / self._row_count, 2 * (1 - severity))
 
     def set_reference(self, mix: ClassMix) -> None:
         if mix and mix != self._mix:
             self._corrections.clear()
             self._mix, pairs = mix, enumerate(zip(self._model.spec.tasks, mix, strict=False))
             self._references = {i: class_mix.decode_shares(task, x) for i, (task, x) in pairs if x}
+            self._assume_references()
 
     def start_round(self, weights: Weights) -> None:
         """Until `set_reference` gives the mix, use that of the anchors, which lack the boxes."""
-        self._coverage_sum, self._row_count = 0.0, 0
+        self._coverage_sum, self._row_count, self._error_sum = 0.0, 0, 0.0
         if ANCHOR_LABELS in weights and not self._mix:
             pairs = enumerate(zip(self._model.spec.tasks, weights[ANCHOR_LABELS], strict=True))
             self._references = {
@@ -90,6 +109,20 @@ class ClassPrior:
                 for index, (task, labels) in pairs
                 if task.kind != "detection" and labels.max() >= 0
             }
+        elif not self._references and not self._unreferenced_tasks:
+            self._assume_references()
+
+    def _assume_references(self) -> None:
+        """Cover the tasks that `_references` lacks. Scales keep to the classes of their anchors."""
+        self._likelihood_gains, self._unreferenced_tasks = {}, set()
+        for index, task in enumerate(self._model.spec.tasks):
+            if index in self._references or self._model.anchoring is not None:
+                continue
+            if task.kind == "classification":
+                self._references[index] = np.full(task.class_count, 1 / task.class_count)
+                self._likelihood_gains[index] = 0.0
+            else:
+                self._unreferenced_tasks.add(index)
 
     def count_labels(self, task_indices: Array) -> None:
         self._label_counts += np.bincount(task_indices, minlength=len(self._windows))
@@ -124,15 +157,40 @@ class ClassPrior:
             if correction.is_one_class:
                 masked_rows += rows
                 continue
-            self._coverage_sum += len(rows) * correction.coverage
-            self._row_count += len(rows)
+            coverage = correction.coverage
             if correction.is_needed:
-                arguments = (outputs.take(rows, 0), correction.ratios, correction.reference)
-                outputs[rows] = self._adjust_outputs(index, *arguments)
+                ratios, reference = correction.ratios, correction.reference
+                adjusted = self._adjust_outputs(index, outputs.take(rows, 0), ratios, reference)
+                if self._is_assumption_refuted(index, outputs, adjusted, rows, labels):
+                    adjusted = self._adjust_outputs(index, outputs[rows], ratios > 0, reference)
+                    coverage = 1.0
+                outputs[rows] = adjusted
+            self._coverage_sum += len(rows) * coverage
+            self._row_count += len(rows)
+        for index in self._unreferenced_tasks & rows_by_task.keys():
+            window = self._windows[index]
+            window.extend(all_labels[row] for row in rows_by_task[index])
+            if window.count(window[0]) == len(window) >= _CONSTANT_LABEL_COUNT_MIN:
+                masked_rows += rows_by_task[index]
         errors = function(outputs, labels, task_indices)
         if masked_rows:
             errors[masked_rows] = 0
+        self._error_sum += float(np.abs(errors).sum()) / 2
         return errors
+
+    def _is_assumption_refuted(
+        self, index: int, outputs: Array, adjusted: Array, rows: list[int], labels: Array
+    ) -> bool:
+        """Add the evidence of the task's `rows` of a batch. `adjusted` has only those rows."""
+        if index not in self._likelihood_gains:
+            return False
+        classes = labels[rows].astype(np.intp)
+        before = outputs[rows, classes] + _FIT_PROBABILITY_MIN
+        after = adjusted[np.arange(len(rows)), classes] + _FIT_PROBABILITY_MIN
+        if math.isfinite(gain := float(np.log(after / before).sum())):
+            self._likelihood_gains[index] *= _FIT_DECAY ** len(rows)
+            self._likelihood_gains[index] += gain
+        return self._likelihood_gains[index] < 0
 
     def _update_correction(self, index: int, labels: list[int]) -> _Correction:
         """Return the task's correction, in which no category of `labels` is masked."""
