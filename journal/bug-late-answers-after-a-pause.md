@@ -11,4 +11,6 @@
 
 **Fix.** Both times are taken before the system call. A backlog of several reads is dated by its size at earlier reads (`UnreadInput`).
 
+A cgroup's freezer sends no SIGCONT, so a long poll that it paused seemed to have blocked. It does interrupt `epoll_wait`, which Python retries silently, so long polls now call the C function. That cost a dense host 2 us an answer, so a box that delays its reads does it only once it has seen gRPC or a pipeline. Its very first pipeline stays open. If the poll had already collected an event, that request's timestamp shows the pause (`record_arrival`).
+
 **Tests.** `tests/box/serving/test_pauses.py` pauses before every line of a loop iteration.

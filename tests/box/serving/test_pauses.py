@@ -1,13 +1,16 @@
 """A pause at any point of the event loop must not make old input look new."""
 
 import contextlib
+import signal
 import socket
 import sys
+import threading
 import time
 
 import numpy as np
 import pytest
 
+from mirabel.box.serving import event_loop
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS
 from mirabel.box.serving.http import HeadCache, encode_reply
 from tests.box.serving.test_connection_isolation import LocalPool
@@ -98,3 +101,41 @@ def test_backlog_of_several_reads_dates_no_request_too_late(monkeypatch, seed):
         local.run_loop()
         assert len(local.errors_s) == 30
         assert max(local.errors_s) < TOLERANCE_S
+
+
+@pytest.mark.parametrize("read_delay_s", [0.0, 0.001])
+@pytest.mark.parametrize("has_event", [False, True])
+def test_pause_of_a_long_poll_needs_no_sigcont(monkeypatch, has_event, read_delay_s):
+    assert measure_error_after_freeze(monkeypatch, has_event, read_delay_s, 2) < TOLERANCE_S
+
+
+def measure_error_after_freeze(monkeypatch, has_event, read_delay_s, earlier_count):
+    """As a freezer does, the pause interrupts the poll, or follows its return."""
+
+    def pause(*_):
+        for _ in range(2):
+            time.sleep(PAUSE_S)
+            local.send_request(shared)
+
+    def poll_and_pause(epoll, timeout_s):
+        time.sleep(PAUSE_S)
+        local.send_request(other)
+        events = epoll.poll(timeout_s)
+        pause()
+        return events
+
+    with contextlib.closing(DatedPool()) as local, contextlib.ExitStack() as stack:
+        other, shared = local.connect_tcp(), local.connect_tcp()
+        for _ in range(earlier_count):
+            local.send_request(shared)
+        local.run_loop(3)
+        if has_event:
+            monkeypatch.setattr(event_loop, "poll_until_interrupted", poll_and_pause)
+        else:
+            stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, pause))
+            arguments = (threading.get_ident(), signal.SIGUSR1)
+            threading.Timer(0.2, signal.pthread_kill, arguments).start()
+        local.loop.wait(time.monotonic() + 10, False, read_delay_s)
+        local.run_loop(3)
+        assert len(local.errors_s) == earlier_count + 2 + has_event
+        return max(local.errors_s)

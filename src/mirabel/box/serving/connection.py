@@ -174,6 +174,7 @@ class Connection:
             is_mask_old = now_s - loop.polled_at_s > MASK_AGE_MAX_S or previous_read_s < 0.0
             if mask > READY_MASK or is_mask_old or self._unread_input:
                 arrival_s = exclude_fin(self.socket, arrival_s, now_s)
+            loop.record_arrival(arrival_s)
         if self._tls is not None:
             data = self.decrypt_input(data) if plaintext is None else plaintext
             if self._is_closed:
@@ -451,6 +452,7 @@ class Connection:
                     self._is_closing = not head.keep_alive
                     if is_last:
                         break
+                    self._pool.loop.has_shared_reads = True
                 elif not reader.has_unparsed_chunks:
                     self._wait_for_input(now_s)
                     break

@@ -11,8 +11,9 @@ import time
 from collections import deque
 from collections.abc import Callable
 
+from mirabel.box.serving.interruptible_poll import EVENT_COUNT_MAX, poll_until_interrupted
+
 _EVENT_MASK = select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET
-_EVENT_COUNT_MAX = 1024
 _BACKLOG_EVENT_COUNT = 32
 # `handle_events` returns after this much work, so that a flood of input cannot delay a batch.
 _TIME_SLICE_S = 0.005
@@ -21,6 +22,7 @@ _CALLBACK_S = 0.0005  # about the duration of a deferred callback
 _BLOCKED_POLL_S = 0.001
 # One that ended this long after its timeout was stalled, so input may have waited throughout.
 _STALLED_POLL_S = 0.003
+_LONG_POLL_S = 0.02  # a pause that matters makes a shorter one end late
 
 
 class EventLoop:
@@ -33,11 +35,13 @@ class EventLoop:
         self._handlers: dict[int, Callable[[int], None]] = {}
         self._events: deque[tuple[int, int]] = deque()
         self._deferred: deque[Callable[[], None]] = deque()
+        self.has_shared_reads = False  # a read has held several requests, or may do so
         self._is_rearmed = False  # since the last poll
         self._was_stopped = False  # during the current poll
         self._emptied_at_s = self._previously_emptied_at_s = time.monotonic()
         # The input that is being handled arrived no earlier than this, scheduling delay aside.
         self.unread_since_s = self._emptied_at_s
+        self._blocked_since_s = math.inf  # the start of the last poll, if that has blocked
         self.busy_since_s = self._emptied_at_s  # the end of the last wait
         self.polled_at_s = self._emptied_at_s  # the start of the last poll
         self.delayed_until_s = 0.0  # 0 unless the last wait has delayed its input
@@ -77,6 +81,13 @@ class EventLoop:
         self._was_stopped = True
         self.unread_since_s = self._previously_emptied_at_s
         self._emptied_at_s = min(self._emptied_at_s, self.polled_at_s)
+
+    def record_arrival(self, arrival_s: float) -> None:
+        """The input that ended a blocked poll shows if the process was paused right after it."""
+        if self._blocked_since_s < arrival_s < self.unread_since_s:
+            self.unread_since_s = arrival_s
+            if not self.delayed_until_s:
+                self._emptied_at_s = min(self._emptied_at_s, arrival_s)
 
     def wait(self, wake_at_s: float, defers_input: bool, read_delay_s: float = 0.0) -> None:
         """Wait for `wake_at_s`, or for input unless `defers_input`.
@@ -128,26 +139,35 @@ class EventLoop:
         elif defers_input:
             time.sleep(timeout_s)
             self.polled_at_s, timeout_s = time.monotonic(), 0.0
-        events = self._epoll.poll(timeout_s if timeout_s < 3600.0 else 3600.0, _EVENT_COUNT_MAX)
+        elif timeout_s > 3600.0:
+            timeout_s = 3600.0
+        # With cold caches the second takes 20 us more, which boxes that delay their reads save.
+        if timeout_s < _LONG_POLL_S or (read_delay_s and not self.has_shared_reads):
+            events = self._epoll.poll(timeout_s, EVENT_COUNT_MAX)
+        elif (polled := poll_until_interrupted(self._epoll, timeout_s)) is None:
+            events, self._was_stopped = [], True
+        else:
+            events = polled
         now_s = time.monotonic()
         has_waited = now_s - before_s > _BLOCKED_POLL_S
         was_stalled = self._was_stopped or now_s - before_s > timeout_s + _STALLED_POLL_S
         if was_stalled and timeout_s and not events:
-            events = self._epoll.poll(0.0, _EVENT_COUNT_MAX)  # an interrupted poll is not repeated
+            events = self._epoll.poll(0.0, EVENT_COUNT_MAX)  # an interrupted poll is not repeated
         has_blocked = has_waited and timeout_s and not was_stalled
         self._previously_emptied_at_s = self._emptied_at_s
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
+        self._blocked_since_s = before_s if has_blocked else math.inf
         # The process may be paused between the poll's return and `now_s`.
         emptied_at_s = now_s if has_blocked else self.polled_at_s
         if read_delay_s and has_blocked and 0 < len(events) < _BACKLOG_EVENT_COUNT:
             self.delayed_until_s = now_s + read_delay_s
             time.sleep(read_delay_s)
             self.polled_at_s, masks = time.monotonic(), dict(events)
-            masks.update(self._epoll.poll(0.0, _EVENT_COUNT_MAX))  # a new mask may have a hang-up
+            masks.update(self._epoll.poll(0.0, EVENT_COUNT_MAX))  # a new mask may have a hang-up
             events, emptied_at_s, now_s = [*masks.items()], self.polled_at_s, time.monotonic()
         if has_waited:
             self._running_since_s = now_s
-        if len(events) < _EVENT_COUNT_MAX:
+        if len(events) < EVENT_COUNT_MAX:
             self._emptied_at_s = emptied_at_s
             if has_waited:
                 self.busy_since_s = now_s

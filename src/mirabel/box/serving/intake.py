@@ -132,6 +132,7 @@ class Intake:
                     kind.layout.task_indices, 1, arrival_s, "refusal", sent_at_s
                 )
         if engine.core and (refused or late_count):
+            pool.loop.record_arrival(oldest_arrival_s)
             engine.core.record_refusals(len(refused) + late_count, oldest_arrival_s, now_s)
             engine.count_sent_refusals("overload", refused)
         return len(events) < event_count
@@ -143,6 +144,7 @@ class Intake:
         engine, index, now_s = self._engine, 0, time.monotonic()
         if now_s - self._pool.loop.polled_at_s > MASK_AGE_MAX_S:
             self._exclude_fins(exchanges)
+            self._pool.loop.record_arrival(exchanges[0].arrival_s)
         while index < len(exchanges):
             refusals: list[tuple[Exchange, str]] = []
             index = engine.submit_requests(exchanges, index, now_s, refusals)
