@@ -4,7 +4,9 @@ glibc raises its mmap threshold to the size of the largest block freed so far, a
 blocks in its heap. One model swap would leave several model-sized buffers resident for good.
 """
 
+import contextlib
 import ctypes
+from collections.abc import Iterator
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -31,6 +33,16 @@ def keep_freed_memory() -> None:
         _libc.mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES_MAX)
         _libc.mallopt(_M_TRIM_THRESHOLD, -1)
     use_single_arena()
+
+
+@contextlib.contextmanager
+def reuse_large_blocks() -> Iterator[None]:
+    """Suspend `release_large_blocks_on_free`, for code with many large temporary arrays."""
+    keep_freed_memory()
+    try:
+        yield
+    finally:
+        release_large_blocks_on_free()
 
 
 def use_single_arena() -> None:

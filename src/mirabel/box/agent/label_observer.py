@@ -6,10 +6,12 @@ from collections.abc import Callable
 
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.shared_state import LabelFlush, SharedState
+from mirabel.common.allocator import reuse_large_blocks
 from mirabel.learning.variants.selection import VariantSelector
 
 _SLICE_BYTES_MAX = 4 << 20  # bounds each copy from the server's ring, and each stall of the loop
-_PAUSE_FRACTION = 0.5  # of a slice's duration, for the agent's other tasks and threads
+_LARGE_SLICE_BYTES = 256 << 10
+_PAUSE_FRACTION = 0.1  # of a slice's duration, for the agent's other tasks and threads
 
 
 class LabelObserver:
@@ -41,11 +43,11 @@ class LabelObserver:
             slice_row_count = max(_SLICE_BYTES_MAX // state.example_bytes, 1)
             self._remaining_row_count = max(row_count - slice_row_count, 0)
             byte_count = min(row_count, slice_row_count) * state.example_bytes
-            if examples := state.read_examples(byte_count):
-                self._selector.observe_labels(examples, flush.time_s)
-                alarms = self._selector.alarms
-                for task in {*examples.task_indices.tolist()} & {*range(len(alarms.detectors))}:
-                    state.normal_error_rates[task] = alarms.predict_stable_error([task])
+            if byte_count < _LARGE_SLICE_BYTES:
+                self._observe_slice(byte_count, flush.time_s)
+            else:
+                with reuse_large_blocks():  # page faults would take most of the time
+                    self._observe_slice(byte_count, flush.time_s)
         if self._remaining_row_count or (self._flush and state.count_unread_examples()):
             end_s = time.monotonic()
             self._resume_at_s = end_s + _PAUSE_FRACTION * (end_s - now_s)
@@ -53,6 +55,13 @@ class LabelObserver:
         self._flush = flush if self._remaining_row_count else None
         if self._flush is None:
             state.record_label_flush(*flush)
+
+    def _observe_slice(self, byte_count: int, time_s: float) -> None:
+        state, alarms = self._shared_state, self._selector.alarms
+        if examples := state.read_examples(byte_count):
+            self._selector.observe_labels(examples, time_s)
+            for task in {*examples.task_indices.tolist()} & {*range(len(alarms.detectors))}:
+                state.normal_error_rates[task] = alarms.predict_stable_error([task])
 
     async def run(self, flush_state: Callable[[], None]) -> None:
         """Call `flush_state`, which calls `observe_labels`, at the end of each pause."""
