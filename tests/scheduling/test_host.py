@@ -88,3 +88,9 @@ def test_spare_time_excuses_waits_unless_all_are_long(wait_s, spare_fraction, is
     host.crowded_wait_s, host.measure_spare_fraction = 0.002, lambda: spare_fraction
     crowdings = [host.record_lateness(wait_s, 0.1 * index) for index in range(20)]
     assert (crowdings[-1] > 1) == is_crowded
+
+
+def test_spare_time_does_not_excuse_two_waits_that_exceed_the_margin():
+    host = HostModel(0.02, 0.15, True, lambda: 0.04)
+    host.crowded_wait_s, host.measure_spare_fraction = 0.002, lambda: 0.2
+    assert host.record_lateness(0.04, 0.0) < 1 < host.record_lateness(0.04, 0.1)

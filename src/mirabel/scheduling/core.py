@@ -33,8 +33,9 @@ from mirabel.scheduling.settings import DEFAULT_PRIORITY, ServingSettings
 Refusal = Literal["stale", "deadline", "overload", "training"]
 
 _UPDATE_INTERVAL_S = 0.2
-# A box that delays its reads waits for this many rows too, for up to this long.
-_QUIET_ROW_COUNT, _QUIET_UPDATE_INTERVAL_S = 12, 0.6
+# A box that delays its reads waits for up to this long, unless it refuses a request or is offered
+# so many rows more than this factor times its recent rate.
+_STEADY_UPDATE_INTERVAL_S, _STEADY_ROW_COUNT, _STEADY_FACTOR = 1.0, 12, 1.2
 _PROBE_INTERVAL_S = 0.1
 ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
@@ -135,6 +136,7 @@ class ServingCore(Generic[R]):
         self._early_s = 0.0  # with a target: how long before its deadline a batch should end
         self.utilization = 0.0  # by the offered work, without the overhead of batches
         self._is_overloaded = self._needs_probe = self._is_shedding = False
+        self._has_refused = False  # since the last update
         # Those that were refused since a batch last ended, with the priority of that request.
         self._overloading_tasks: dict[tuple[int, ...], int] = {}
         self._overlapped_at_s = self._updated_at_s = self._short_timeout_at_s = -math.inf
@@ -431,9 +433,11 @@ class ServingCore(Generic[R]):
         if self._is_timed:
             self._record_lateness(delay_s, now_s)
         if (elapsed_s := now_s - self._updated_at_s) >= _UPDATE_INTERVAL_S and (
-            elapsed_s >= _QUIET_UPDATE_INTERVAL_S
-            or self._arrivals.offered_row_count > _QUIET_ROW_COUNT
+            elapsed_s >= _STEADY_UPDATE_INTERVAL_S
+            or self._arrivals.offered_row_count
+            > _STEADY_ROW_COUNT + _STEADY_FACTOR * elapsed_s * self._arrivals.rows_per_s
             or self.host.has_recent_stop
+            or self._has_refused
             or not self._idle_read_delay_s
         ):
             self._update_estimates(now_s)
@@ -491,6 +495,11 @@ class ServingCore(Generic[R]):
             self._free_at_s = now_s
             return
         end_s = batch.timed_from_s + duration_s if self.is_replaying else now_s
+        if self.is_replaying and not batch.decode_s and abs(end_s - batch.end_s) < ROUNDING_S:
+            self._free_at_s = end_s
+            self._overloading_tasks.clear()
+            latency.confirm_estimates()
+            return
         if end_s - batch.end_s > self.host.stall_min_s:
             self._record_stall(batch.end_s, end_s, self._is_parallel)
         self._free_at_s = end_s
@@ -628,7 +637,7 @@ class ServingCore(Generic[R]):
         return now_s + max(0.0, wait_s)
 
     def _refuse_rows(self, reason: Refusal, row_count: int, work_s: float, now_s: float) -> Refusal:
-        budget = self._budget
+        budget, self._has_refused = self._budget, True
         if now_s < self._reserved_until_s:
             return "training"
         if not (self._plan.batches or self._running or now_s < self._free_at_s):
@@ -651,7 +660,7 @@ class ServingCore(Generic[R]):
             self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
 
     def _update_estimates(self, now_s: float) -> None:
-        elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
+        elapsed_s, self._updated_at_s, self._has_refused = now_s - self._updated_at_s, now_s, False
         arrivals, latency, budget = self._arrivals, self.latency, self._budget
         load = (arrivals.offered_row_count, arrivals.rows_per_s, elapsed_s)
         budget.repay_debt(*load, self.has_drift, self._is_overloaded)

@@ -22,7 +22,8 @@ _CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
 # While this part of the cores is spare, waits come from stalls or bursts, which shedding cannot
 # prevent. They then count only so much, so that a box sheds only if nearly all of them are long.
 _SPARE_FRACTION_MIN, _SPARE_CROWDING_FACTOR = 0.06, 0.25
-_SPARE_INTERVAL_S = 0.3  # the kernel counts in ticks of 10 ms
+# The kernel counts in ticks of 10 ms, and a full host has little time for the measurement.
+_SPARE_INTERVAL_S, _FULL_INTERVAL_S = 0.4, 1.0
 _READING_COUNT = 8  # one wait can be reported several times
 
 
@@ -54,8 +55,9 @@ class HostModel:
         self.crowded_wait_s = math.inf  # the mean wait for a CPU on a host that is nearly full
         # Returns the part of the cores' time since its last call that servers could have used.
         self.measure_spare_fraction: Callable[[], float] = lambda: 0.0
-        self._has_spare_time, self._spare_measured_at_s = False, -math.inf
+        self._has_spare_time, self._spare_valid_until_s = False, -math.inf
         self._crowding, self._woken_at_s = 0.0, -math.inf
+        self._long_crowding = 0.0  # the part of it from waits over `stall_min_s`
         self._queue_waits = deque[tuple[float, float]](maxlen=_READING_COUNT)  # times and values
         self._deadline_s = deadline_s
         self._is_shared = is_shared
@@ -83,21 +85,29 @@ class HostModel:
     def record_lateness(self, lateness_s: float, now_s: float) -> float:
         """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`.
 
-        A result above 1 is scaled down while the cores have spare time.
+        While the cores have spare time, waits that the margin covers count for less.
         """
-        sample = 0.0
-        if lateness_s > self.crowded_wait_s:  # only the part in the run queue is due to the load
-            wait_s = self._read_queue_wait(now_s - lateness_s, now_s)
-            sample = min(lateness_s, wait_s) / self.crowded_wait_s
-        elapsed_s, self._woken_at_s = min(now_s - self._woken_at_s, self._deadline_s / 2), now_s
+        elapsed_s, self._woken_at_s = now_s - self._woken_at_s, now_s
+        if elapsed_s > self._deadline_s / 2:
+            elapsed_s = self._deadline_s / 2
         gain = elapsed_s / _CROWDING_TIME_CONSTANT_S
-        self._crowding += gain * (min(sample, _CROWDING_MAX) - self._crowding)
+        self._crowding *= 1 - gain
+        self._long_crowding *= 1 - gain
+        if lateness_s > self.crowded_wait_s:  # only the part in the run queue is due to the load
+            wait_s = min(lateness_s, self._read_queue_wait(now_s - lateness_s, now_s))
+            increase = gain * min(wait_s / self.crowded_wait_s, _CROWDING_MAX)
+            self._crowding += increase
+            if wait_s > self.stall_min_s:
+                self._long_crowding += increase
         if self._crowding <= 1.0:
             return self._crowding
-        if now_s - self._spare_measured_at_s > _SPARE_INTERVAL_S:
+        if now_s > self._spare_valid_until_s:
             self._has_spare_time = self.measure_spare_fraction() > _SPARE_FRACTION_MIN
-            self._spare_measured_at_s = now_s
-        return self._crowding * (_SPARE_CROWDING_FACTOR if self._has_spare_time else 1.0)
+            interval_s = _SPARE_INTERVAL_S if self._has_spare_time else _FULL_INTERVAL_S
+            self._spare_valid_until_s = now_s + interval_s
+        if self._has_spare_time:
+            return max(self._long_crowding, _SPARE_CROWDING_FACTOR * self._crowding)
+        return self._crowding
 
     def update_margin(self, row_duration_s: float, now_s: float) -> None:
         """The margin always leaves an idle box the time for one row of `row_duration_s`."""

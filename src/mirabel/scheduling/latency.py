@@ -41,7 +41,10 @@ class LatencyModel:
     def confirm_estimates(self) -> None:
         """Record a batch that had nothing to decode, and took as long as predicted."""
         self._slowdowns.append(self.row_s / self.calibrated_row_s)
-        self.record_decoding(0.0, 0.0)
+        if self.decode_slowdown == 1.0:  # as `record_decoding`, without a call for each batch
+            self._decode_slowdowns.append(1.0)
+        else:
+            self.record_decoding(0.0, 0.0)
 
     def get_shortest_duration(self, row_count: int) -> float:
         """Return the duration at the calibrated speed, or at the present one if that is faster."""
