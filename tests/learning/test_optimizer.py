@@ -276,3 +276,35 @@ def test_only_parameters_that_still_move_are_extrapolated():
         trajectory.record_step()
     delta = model.view_parameters(trajectory.compute_delta(lambda _: None))["heads.bias"]
     assert delta[:3].tolist() == pytest.approx([5, 36 + (36 - 24), 0])
+
+
+def test_bias_gets_a_larger_share_of_a_step_while_the_error_is_high():
+    generator, changes = np.random.default_rng(0), []
+    inputs = generator.standard_normal((8, 100), np.float32)
+    inputs -= inputs.mean(axis=0)
+    gradient = FactoredGradient(inputs, np.ones((8, 2), np.float32), HEAD_BIAS)
+    for error in (0.05, 0.8):
+        weights = {HEAD_WEIGHT: np.zeros((100, 2), np.float32), HEAD_BIAS: np.zeros(2, np.float32)}
+        optimizer = WhitenedOptimizer(WhiteningSettings(), OperationCounter(), 0)
+        optimizer.apply_step(weights, {HEAD_WEIGHT: gradient}, error)
+        changes.append(np.linalg.norm(weights[HEAD_BIAS]) / np.linalg.norm(weights[HEAD_WEIGHT]))
+    assert changes[1] > 5 * changes[0]
+
+
+def test_batch_has_no_restyled_row_while_undrawn_labels_fill_it():
+    model = load_small_model()
+    weights, learner = (
+        model.initialize_weights(0),
+        LocalLearner(model, get_policy("dpp"), ComputeCosts(), 0),
+    )
+    learner.start_round(weights, 1)
+    learner.add_examples(serve_examples(model, weights, create_data(16, 0), 0), 0.0)
+    learner.discard_examples(0, 5.0)
+    data = create_data(24, 1)
+    data.inputs[:] = data.inputs // 2
+    learner.add_examples(serve_examples(model, weights, data, 0), 10.0)
+    label_counts = []
+    for _ in range(6):
+        learner.run_step(step := learner.plan_step(10.0))
+        label_counts.append(len(step.positions))
+    assert min(label_counts[:3]) >= 7 > max(label_counts[3:])

@@ -17,7 +17,7 @@ class WhiteningSettings(Settings, frozen=True):
     """The default optimiser. Its steps do not depend on the scale of any layer or input."""
 
     enabled: bool = True  # false: `training.optimizer`
-    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 20
+    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 16
     learning_rate: PositiveFloat = 28.0  # scales every step; one value suits all models
     damping: PositiveFloat = 1.5  # the top eigenvalues shrink to this multiple of the others' mean
     memory_rows: PositiveInt = 130  # the inputs' covariance covers about this many rows

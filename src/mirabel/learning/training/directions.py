@@ -28,6 +28,9 @@ from mirabel.learning.training.whitening import TINY, InputMoment
 # A row's leverage is its product with its whitened self, over the residual variance: about 1.
 # Every row pulls the bias the same way, so its curvature is large and it gets far less.
 _BIAS_LEVERAGE = 0.03
+# A new drift moves the units' mean outputs. A dense bias gets this much more, times the square of
+# the recent error.
+_DRIFT_BIAS_LEVERAGE = 0.5
 _LEVERAGE_OFFSET = 0.5
 _NOVEL_LEVERAGE_RATIO = 2.0
 _LEVERAGE_SMOOTHING = 0.2
@@ -78,9 +81,14 @@ class DenseDirection:
         self._schedule = RefreshSchedule()
         self._batches: deque[FloatArray] = deque()  # the newest that the moment has not absorbed
         self._mean_leverage = 1.0
+        self._bias_leverage = _BIAS_LEVERAGE
         self.has_novel_inputs = False
         self.multiply_add_count = self._inputs.size * self._outputs.shape[1]
         self.output_count = self._outputs.shape[1]
+
+    def set_recent_error(self, error: float) -> None:
+        """`error` is from 0 to 1."""
+        self._bias_leverage = _BIAS_LEVERAGE + _DRIFT_BIAS_LEVERAGE * error**2
 
     def compute_direction(self, gradients: Gradients) -> DirectionSize:
         gradient = gradients[self._name]
@@ -111,7 +119,7 @@ class DenseDirection:
         self._outputs = outputs / divisors[:, None]
         self._counter.add_operations(0, 3 * outputs.size, 10)
         # Whitened rows are nearly orthogonal, so the products of two different rows are left out.
-        decreases = np.vecdot(self._outputs, outputs) * (leverages + _BIAS_LEVERAGE)
+        decreases = np.vecdot(self._outputs, outputs) * (leverages + self._bias_leverage)
         squared_norm = float(decreases @ (1 / divisors)) / self._moment.residual_variance
         return DirectionSize(float(decreases.sum()), squared_norm)
 
@@ -120,7 +128,9 @@ class DenseDirection:
         outputs = self._outputs * (rate / moment.residual_variance)
         if self.bias_name:
             bias = weights[self.bias_name]
-            bias += (inputs @ moment.mean - _BIAS_LEVERAGE * moment.residual_variance) @ outputs
+            bias += (
+                inputs @ moment.mean - self._bias_leverage * moment.residual_variance
+            ) @ outputs
         factors = (outputs, inputs) if self._is_transposed else (inputs, outputs)
         subtract_product(weights[self._name], *factors)
 

@@ -328,11 +328,14 @@ class ExampleStore:
         return live_slots
 
     def _draw_outdated_slots(self, recent_slots: Array, now_s: float) -> Array:
-        """Return rows of one task that has a restyler. The fewer its recent rows, the more."""
+        """Return rows of one task that has a restyler. The fewer its recent rows, the more.
+
+        They would teach less than real rows, so there are none while undrawn labels fill a batch.
+        """
         settings, generator = self._settings, self._generator
         slots: Array = self._find_outdated_slots(now_s)
-        if len(slots) == 0:
-            return slots
+        if len(slots) == 0 or self.count_undrawn() >= settings.batch_size:
+            return slots[:0]
         task_index = int(self._task_indices[slots[generator.integers(len(slots))]])
         slots = slots[self._task_indices[slots] == task_index]
         new_slots = recent_slots[self._task_indices[recent_slots] == task_index]

@@ -37,6 +37,7 @@ _HEAD_SHARE_MIN = 0.015
 _VECTOR_SHARE = 0.01
 # Means cover a window and do not decay, so that an outlier is forgotten completely.
 _WINDOW_STEP_COUNT = 16
+_ERROR_SMOOTHING = 0.25  # an early round has under ten steps
 
 Direction = DenseDirection | KernelDirection | VectorDirection
 
@@ -56,6 +57,7 @@ class WhitenedOptimizer:
         # By step: the error, then each direction's decrease at rate 1.
         self._window = np.zeros((_WINDOW_STEP_COUNT, 0))
         self._step_count = 0
+        self._recent_error = 0.0
 
     def start_round(self) -> None:
         for direction in self._dense:  # `finish_update` has no side effect, so it is charged here
@@ -68,6 +70,10 @@ class WhitenedOptimizer:
     def apply_step(self, weights: Weights, gradients: Gradients, error: float) -> None:
         if not self._directions:
             self._create_directions(gradients)
+        smoothing = _ERROR_SMOOTHING if self._step_count else 1.0
+        self._recent_error += smoothing * ((error if error < 1 else 1.0) - self._recent_error)
+        for dense in self._dense:
+            dense.set_recent_error(self._recent_error)
         sizes = [direction.compute_direction(gradients) for direction in self._directions]
         decreases, squared_norms = zip(*sizes, strict=True)
         if any(direction.has_novel_inputs for direction in self._dense):
