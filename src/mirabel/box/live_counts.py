@@ -48,15 +48,15 @@ class LiveCounters:
             self._cells[index] = word + (word >> _COUNT_BITS == quotient)
 
     def read_counts(self, task_count: int) -> dict[ModelKey, Counts]:
-        words = self._words[:task_count].copy().reshape(-1, *_SHAPE[2:])
-        quotients = words.max(axis=0) >> _COUNT_BITS
-        counts = (words - (quotients << _COUNT_BITS)).clip(0)
-        return {
-            (int(quotients[variant, remainder]) * VERSION_COUNT_MAX + remainder, variant): counts[
-                :, variant, remainder
-            ].tolist()
-            for variant, remainder in np.argwhere(counts.any(axis=0)).tolist()
-        }
+        words = self._words[:task_count].reshape(2 * task_count, _SHAPE[2] * _SHAPE[3])
+        maxima = np.maximum.reduce(words[::2], initial=0)  # a wrong answer is also a label
+        (indices,), totals = maxima.nonzero(), {}
+        for index, row in zip(indices.tolist(), words.take(indices, 1).T.tolist(), strict=True):
+            quotient, (variant, remainder) = max(row) >> _COUNT_BITS, divmod(index, _SHAPE[3])
+            base = quotient << _COUNT_BITS
+            if any(counts := [word - base if word > base else 0 for word in row]):
+                totals[quotient * VERSION_COUNT_MAX + remainder, variant] = counts
+        return totals
 
 
 class _Entry(msgspec.Struct, array_like=True):
@@ -66,7 +66,7 @@ class _Entry(msgspec.Struct, array_like=True):
 
     @property
     def is_listed(self) -> bool:
-        return any(_subtract_counts(self.reported, self.retired))
+        return self.reported != self.retired and any(_subtract_counts(self.reported, self.retired))
 
 
 class _Storage(Protocol):
@@ -125,7 +125,8 @@ class LiveCountLedger:
             if entry.acknowledgement_count >= ACKNOWLEDGEMENT_COUNT and key != serving_key:
                 entry.retired, entry.acknowledgement_count = entry.reported, 0
         listed = [key for key in keys if entries[key].is_listed]
-        changed = [key for key in keys if any(_subtract_counts(totals[key], entries[key].reported))]
+        changed = [key for key in keys if totals[key] != entries[key].reported]
+        changed = [x for x in changed if any(_subtract_counts(totals[x], entries[x].reported))]
         waiting = [key for key in changed if key not in listed]
         waiting.sort(key=lambda key: (key != serving_key, sum(entries[key].retired)))
         free_count = LISTED_MODEL_COUNT_MAX - len(listed)
@@ -138,6 +139,5 @@ class LiveCountLedger:
 
 
 def _subtract_counts(counts: Counts, earlier: Counts) -> tuple[int, ...]:
-    return tuple(
-        max(new - old, 0) for new, old in itertools.zip_longest(counts, earlier, fillvalue=0)
-    )
+    pairs = itertools.zip_longest(counts, earlier, fillvalue=0)
+    return tuple([new - old if new > old else 0 for new, old in pairs]) if earlier else (*counts,)

@@ -625,8 +625,9 @@ class CoordinatorClient:
         if (stream := self.streams.get(url)) is None:
             return False
         try:  # a directive that waited behind a slow download would give a late deadline
-            async with asyncio.timeout(self._base_timeout_s / 2):
-                await stream.wait_until_idle()
+            if not stream.is_idle:
+                async with asyncio.timeout(self._base_timeout_s / 2):
+                    await stream.wait_until_idle()
         except TimeoutError:
             if stream.is_overdue:
                 raise UnavailableError(f"{url}{STREAM_PATH}: an answer is overdue") from None

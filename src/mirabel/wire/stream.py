@@ -61,6 +61,10 @@ class Stream:
         self._receiving = asyncio.create_task(self._receive_frames(on_news))
 
     @property
+    def is_idle(self) -> bool:
+        return self._request is None
+
+    @property
     def is_overdue(self) -> bool:
         """Whether the gateway owes the answer to a request whose sender has given up."""
         return self._request is not None and self._request.answer.cancelled()

@@ -72,8 +72,9 @@ class ByteBudget:
             self._read_usage(bytes_max)
 
     def add_bytes(self, byte_count: int) -> None:
-        self._advance_month()
-        self._used_bytes += byte_count
+        if self._bytes_max is not None:
+            self._advance_month()
+            self._used_bytes += byte_count
 
     def allows_transfer(self, priority: Priority, byte_count: int) -> bool:
         if self._bytes_max is None:

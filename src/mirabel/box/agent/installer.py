@@ -296,7 +296,7 @@ class ModelInstaller:
         Return False after any failure: `_store_contents` then repairs or reports its cause.
         """
         sources = {file: source for file, source in fetched.items() if source}
-        if len(sources) < len(fetched):
+        if not sources or fetched.keys() - sources.keys() - {self.planner.installed}:
             return False
         planner, bases = self.planner, {source.base for source in sources.values()}
         is_unchanged = all(source == (planner.installed, []) for source in sources.values())

@@ -62,9 +62,9 @@ class Agent:
         self._meter = meter
         self._tasks = tasks
         self._settings_checksums = compute_settings_checksums(config.fleet)
-        self._installer = ModelInstaller(context, self._flush_state)
+        self._installer = ModelInstaller(context, self._update_job)
         self._uploader = Uploader(
-            context, self._installer.planner, channel, tasks, self._flush_state
+            context, self._installer.planner, channel, tasks, self._update_job
         )
         self._machine = self._uploader.machine
         self._reporter = Reporter(
@@ -148,6 +148,15 @@ class Agent:
         """
         self._observe_labels()
         self._send_job()
+
+    def _update_job(self) -> None:
+        """As `_flush_state`, but labels that followed a recent flush wait for the next."""
+        if time.monotonic() < self._flush_time_s + self._tick_interval_s:
+            self._review_choice(time.monotonic())
+            self._uploader.observe_labels()
+            self._send_job()
+        else:
+            self._flush_state()
 
     def _observe_labels(self) -> None:
         self._flush_time_s = now_s = time.monotonic()
@@ -245,7 +254,7 @@ class Agent:
             self._uploader.perform_effects(
                 self._machine.accept_checkpoint(checkpoint, time.monotonic())
             )
-            self._flush_state()
+            self._update_job()
 
     def _count_traffic(self) -> None:
         context = self._context

@@ -62,7 +62,9 @@ class ModelPointer(Message, frozen=True):
         """Return the variant of this version for a box that now serves `variant` of `version`."""
         if self.assigned_variant is not None and version < self.version:
             return self.assigned_variant
-        return variant if variant in self.list_kept_variants(version) else STABLE
+        return (
+            variant if variant == STABLE or variant in self.list_kept_variants(version) else STABLE
+        )
 
 
 class Variant(Message, frozen=True, kw_only=True):

@@ -65,6 +65,7 @@ class Camera:
     # Those that lost to the stable model in the condition that `label_evidence` has for it.
     rejected_variants: frozenset[int] = frozenset()
     alarm_condition: Condition | None = None  # in which its labels raised their present alarm
+    settled_match: tuple[tuple[object, ...], int] | None = None  # a cache of `match_camera`
 
     @property
     def has_changed_frames(self) -> bool:

@@ -1,6 +1,8 @@
 """Which model each camera's inputs belong to, and whether they show a drift that has none."""
 
+import dataclasses
 import math
+import operator
 from collections.abc import Collection, Iterable
 
 import numpy as np
@@ -41,6 +43,15 @@ _QUIET_INTERVAL_S, _SUSPECTED_INTERVAL_S = 600.0, 9.0
 _REFERENCE_TIMEOUT_S = 12.0  # a new box waits this long for the gate's, before any analysis
 # A fixed view that has kept its layout for this long has drifted if its energies double or halve.
 _LAYOUT_CORRELATION_MIN, _BASELINE_AGE_MIN_S = 0.8, 5.0
+
+
+_get_camera_fields = operator.attrgetter(
+    *(field.name for field in dataclasses.fields(Camera) if field.name != "settled_match")
+)
+
+
+def _are_identical(first: tuple[object, ...], second: tuple[object, ...]) -> bool:
+    return len(first) == len(second) and all(map(operator.is_, first, second))
 
 
 class InputMatcher:
@@ -129,6 +140,29 @@ class InputMatcher:
             return STABLE
         if (space := self.space) is None:
             return next(reversed(camera.label_evidence), STABLE)
+        # Reviews are more frequent than views. A match that changed nothing would only repeat.
+        state = self._list_state(camera, current)
+        if camera.settled_match and _are_identical(state, camera.settled_match[0]):
+            return camera.settled_match[1]
+        match = self._compute_match(camera, view, space, current)
+        is_settled = _are_identical(state, self._list_state(camera, current))
+        camera.settled_match = (state, match) if is_settled else None
+        return match
+
+    def _list_state(self, camera: Camera, current: int) -> tuple[object, ...]:
+        """Return all that `_compute_match` reads or writes. None of it is changed in place."""
+        return (
+            *_get_camera_fields(camera),
+            camera.monitor.recent_scenes,
+            *camera.label_evidence,
+            *camera.label_evidence.values(),
+            *(current, self.space, self.positions, self._offers),
+            *(self.follows_drifts, self.has_gate_reference),
+        )
+
+    def _compute_match(
+        self, camera: Camera, view: View | None, space: SignatureSpace, current: int
+    ) -> int:
         change = 0.0 if view is None else _measure_baseline_change(camera, view)
         drift = math.inf if view is None else self._measure_camera(camera, view, space, change)
         may_join = camera.was_mixed if view is None else drift > _HOLDING_FRACTION

@@ -39,6 +39,7 @@ _CHANNEL_COUNT_MAX = 4
 _LENGTH_MIN = 3  # of a line that has a curvature
 _TEXTURE_SIDE_MIN = 64  # a smaller frame has too few values for higher moments
 _BATCH_BYTES_MAX = 4 << 20
+_TEMPORARY_BYTES_MAX = 1 << 17  # a larger array would take new pages from the kernel
 
 
 class FrameFeatures(NamedTuple):
@@ -123,8 +124,12 @@ def _compute_curvature(lines: Array, lag: int) -> Array:
 def _measure_short_lines(lines: Array) -> Array:
     """Return the mean absolute curvature by frame, and then by lag and channel."""
     differences, averaging = _create_curvature_operators(*lines.shape[2:])
-    curvature = differences @ lines
-    sums = np.abs(curvature, out=curvature) @ _create_ones(lines.shape[3])
+    sums = np.empty((*lines.shape[:2], len(differences)), np.float32)
+    step = max(_TEMPORARY_BYTES_MAX // (sums[0].nbytes * lines.shape[3]), 1)
+    for start in range(0, len(lines), step):
+        curvature = differences @ lines[start : start + step]
+        np.abs(curvature, out=curvature)
+        np.matmul(curvature, _create_ones(lines.shape[3]), out=sums[start : start + step])
     means: Array = averaging @ sums.swapaxes(1, 2)
     return means.reshape(len(lines), -1)
 
