@@ -49,6 +49,9 @@ def configure_command_logging() -> None:
 def configure_logging(node_id: str, level: str = "info") -> None:
     """For a node, none of whose processes may then block on its log."""
     unblock_standard_error()
+    # As "Optimization" in Python's logging HOWTO describes. No line has these fields.
+    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
+    logging._srcfile = None
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_id))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)

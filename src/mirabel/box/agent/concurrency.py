@@ -1,11 +1,14 @@
 """How the agent's tasks wait for each other and for the disk."""
 
 import asyncio
+import contextlib
 import logging
 import os
+import queue
+import threading
+import weakref
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 logger = logging.getLogger(__name__)
 
@@ -37,17 +40,49 @@ class Signal:
         self._event.clear()
 
 
-class DiskThread:
-    """Runs blocking calls in submission order, even if the task that awaits one is cancelled."""
+def _run_calls(calls: "queue.SimpleQueue[Callable[[], None] | None]", niceness: int) -> None:
+    os.nice(niceness)
+    while call := calls.get():
+        call()
+        del call  # its arguments may be large
 
-    def __init__(self) -> None:
-        self._executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
+
+def _finish_future(future: asyncio.Future[T], result: T, error: BaseException | None) -> None:
+    if not future.cancelled():
+        future.set_exception(error) if error else future.set_result(result)
+
+
+class DiskThread:
+    """Runs blocking calls in submission order, even if the task that awaits one is cancelled.
+
+    With cold caches, an executor's two futures would cost more than most of these calls.
+    """
+
+    def __init__(self, niceness: int = _NICENESS) -> None:
+        self._calls = calls = queue.SimpleQueue[Callable[[], None] | None]()
+        threading.Thread(target=_run_calls, args=(calls, niceness), daemon=True).start()
+        weakref.finalize(self, calls.put, None)
         self._is_stalled = False
+
+    def submit(self, call: Callable[[], None]) -> None:
+        """`call` must not raise. Its end does not wake the event loop."""
+        self._calls.put(call)
 
     async def run(self, function: Callable[..., T], *arguments: object) -> T:
         loop = asyncio.get_running_loop()
+        future: asyncio.Future[T] = loop.create_future()
+
+        def call_function() -> None:
+            outcome: tuple[Any, BaseException | None]
+            try:
+                outcome = (None if future.cancelled() else function(*arguments), None)
+            except BaseException as error:
+                outcome = (None, error)
+            with contextlib.suppress(RuntimeError):  # the loop is closed
+                loop.call_soon_threadsafe(_finish_future, future, *outcome)
+
         timer = loop.call_later(STALL_TIMEOUT_S, self._report_stall)
-        future = loop.run_in_executor(self._executor, function, *arguments)
+        self.submit(call_function)
         try:
             return await future
         finally:

@@ -68,7 +68,11 @@ class ModelInstaller:
         )
         self._signal, self._choice_signal = Signal(), Signal()
         self._announcement_lock = asyncio.Lock()
-        self._choice: object = (None, (None, ()), False)  # at the last `review_choice`
+        self._choice: tuple[object, object, bool] = (
+            None,
+            (None, ()),
+            False,
+        )  # at the last `review_choice`
         self._selected, files = self._store.read_selection(), self._store.list_models()
         newest_version = max((file.version for file in files), default=0)
         self.planner = ModelPlanner(
@@ -120,12 +124,15 @@ class ModelInstaller:
 
     def review_choice(self) -> None:
         """Call this after the selector has acted. A failed fetch keeps its backoff."""
-        planner = self.planner
-        choice = (planner.plan_fetch(), planner.get_stable_cameras(), planner.selector.has_drift)
-        if choice != self._choice:
+        if (choice := self._get_choice()) != self._choice:
+            if choice[1] != self._choice[1]:
+                self._choice_signal.notify()
             self._choice = choice
-            self._choice_signal.notify()
             self._signal.notify()
+
+    def _get_choice(self) -> tuple[object, object, bool]:
+        planner = self.planner
+        return planner.plan_fetch(), planner.get_stable_cameras(), planner.selector.has_drift
 
     def offer_newer_pointer(self, pointer: ModelPointer) -> None:
         """Accept the version of a directive whose round is stale. It is committed all the same."""
@@ -235,6 +242,7 @@ class ModelInstaller:
                 raise
             self._invalid_model = None
             self.planner.review_choice(time.monotonic())
+            self._choice = self._get_choice()  # this loop acts on it
             await self._announce_installed_model()
             self._on_fetched()
 

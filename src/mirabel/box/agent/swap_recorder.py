@@ -4,7 +4,6 @@ import asyncio
 import math
 import time
 from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from mirabel.box.agent.concurrency import DiskThread
@@ -44,20 +43,28 @@ class SwapRecorder:
         self._resumed_at_s = -math.inf
         self._failures = FailureLog("swap_log_write")
         # On the agent's disk thread, a slow fsync would make a running box look stopped.
-        self._executor = ThreadPoolExecutor(1)
-        self._recording: Future[None] | None = None
+        self._thread = DiskThread(niceness=0)
+        self._is_recording = False
+        self._error: Exception | None = None  # of that thread
 
     def start_recording(self, clock_offset_s: float) -> None:
         """Run `record_swaps` in a thread, unless the previous call still waits for the disk."""
-        if self._recording is not None:
-            if not self._recording.done():
-                return
-            self._recording.result()
-        self._recording = self._executor.submit(self.record_swaps, clock_offset_s)
+
+        def record_in_thread() -> None:
+            try:
+                self.record_swaps(clock_offset_s)
+            except Exception as error:
+                self._error = error
+            self._is_recording = False
+
+        if self._error is not None:
+            raise self._error
+        if not self._is_recording:
+            self._is_recording = True
+            self._thread.submit(record_in_thread)
 
     async def finish_recording(self, clock_offset_s: float) -> None:
-        await asyncio.wrap_future(self._executor.submit(self.record_swaps, clock_offset_s))
-        self._executor.shutdown()
+        await self._thread.run(self.record_swaps, clock_offset_s)
 
     def record_swaps(self, clock_offset_s: float) -> None:
         """`clock_offset_s` is the wall clock minus the monotonic clock."""
