@@ -61,6 +61,7 @@ class Target:
     has_model: bool  # each box starts with the current version
     has_streams: bool = True  # otherwise the boxes only poll, as in release 0.4.0
     uplink_mbit_s: tuple[float, float] | None = None  # each box draws log-uniformly from the range
+    burst_s: float | None = None  # uploads start within this time of the end, and are not paced
 
 
 @dataclass
@@ -73,6 +74,7 @@ class Observations:
     started_at: list = field(default_factory=list)  # when each box got its first version
     receipts: list = field(default_factory=list)  # each a round and a box
     report_latencies_s: list = field(default_factory=list)
+    upload_durations_s: list = field(default_factory=list)
     lag_s: float = 0.0  # the longest of the emulator's own event loops
     counts: Counter = field(default_factory=Counter)
 
@@ -83,6 +85,7 @@ class Observations:
         self.started_at += other.started_at
         self.receipts += other.receipts
         self.report_latencies_s += other.report_latencies_s
+        self.upload_durations_s += other.upload_durations_s
         self.lag_s = max(self.lag_s, other.lag_s)
         self.counts += other.counts
 
@@ -256,7 +259,9 @@ class EmulatedBox:
         schedule = self._uploads.plan_upload(
             lead_s + directive.guidance.stable_lead_s, len(payload)
         )
-        await asyncio.sleep(self._end_s - schedule.start_lead_s - time.monotonic())
+        burst_s = self._shard.target.burst_s
+        lead_s = self._random.uniform(0, burst_s) if burst_s else schedule.start_lead_s
+        await asyncio.sleep(self._end_s - lead_s - time.monotonic())
         upload = Upload(
             directive.round, self.id, directive.model.version, self._shard.digest, payload
         )
@@ -268,6 +273,8 @@ class EmulatedBox:
             self._uploads.record_upload(
                 len(payload), self._client.measure_upload_s(), completed=True
             )
+            duration_s = time.monotonic() - self._client.upload_start_time_s
+            self._shard.observations.upload_durations_s.append(duration_s)
             self._result, self._accepted = (upload.round, "uploaded"), upload
 
     async def _confirm_upload(self, upload):

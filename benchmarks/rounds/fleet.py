@@ -199,9 +199,15 @@ def summarize_outcomes(outcomes, ends_at):
 
 @contextlib.contextmanager
 def run_coordinators(
-    options, round_period_s, traffic, replica_count=3, has_record=False, assets=None
+    options,
+    round_period_s,
+    traffic,
+    replica_count=3,
+    has_record=False,
+    assets=None,
+    delay_port=lambda port: None,
 ):
-    """Yield a cluster of frozen replicas."""
+    """Yield a cluster of frozen replicas. `delay_port` gets each port that other machines use."""
     assets = assets or prepare_assets(DataSettings(), seed=1)
     worker_count = options.workers
     if worker_count is None and options.checkout is None:  # an older checkout has no workers
@@ -212,6 +218,8 @@ def run_coordinators(
 
         def plan_coordinator():
             plan = plan_local_coordinator(ports)
+            delay_port(plan.port)
+            delay_port(plan.etcd_peer_port)
             if not options.round_trip_ms:
                 return plan
             proxy_ports = ports.reserve_port(), ports.reserve_port()

@@ -57,6 +57,7 @@ def create_fleet_parser(description):
         type=Path,
         help="of a fleet from `mirabel init` that runs elsewhere; faults and CPU are then yours",
     )
+    parser.add_argument("--burst-s", type=float, help="start the uploads this close to the end")
     parser.add_argument("--first-box", type=int, default=0, help="if several machines emulate")
     return parser
 
@@ -168,6 +169,10 @@ class LargeFleet:
             "boxes": box_count,
             "fault": fault,
             "uploads": observations.counts["uploads"],
+            "upload_p50_p90_max_s": _round_quantiles(observations.upload_durations_s),
+            "heard_p50_p90_max_s": _round_quantiles(
+                np.array(observations.heard_at[version]) - commit_s
+            ),
             "counted": len(manifest.updates),
             "commit_after_end_s": commit_s - ends_s,
             "delivered_p50_s": np.quantile(delays_s, 0.5, method="higher"),
@@ -207,6 +212,10 @@ class LargeFleet:
         self.cluster.restart_node(replica_id)
 
 
+def _round_quantiles(values):
+    return np.quantile(values, (0.5, 0.9, 1)).round(2).tolist()
+
+
 def _summarize_reports(observations):
     latencies_s = observations.report_latencies_s
     return {
@@ -229,14 +238,16 @@ def _run_gateway(layout, port):
 
 
 @contextlib.contextmanager
-def run_large_fleet(options):
+def run_large_fleet(options, delay_port=lambda port: None):
     with contextlib.ExitStack() as stack:
         cluster, layout = None, FleetLayout(options.fleet_dir)
         if options.fleet_dir is None:
             traffic = Traffic(tls=True, is_compressed=True)
             assets = prepare_resnet_assets() if options.resnet else None
             cluster = stack.enter_context(
-                run_coordinators(options, options.round_period, traffic, assets=assets)
+                run_coordinators(
+                    options, options.round_period, traffic, assets=assets, delay_port=delay_port
+                )
             )
             layout, ports = cluster.layout, stack.enter_context(PortReservation())
             with use_cores(options.server_cores):
@@ -260,6 +271,7 @@ def run_large_fleet(options):
             has_model=not options.cold,
             has_streams=not options.poll,
             uplink_mbit_s=options.uplink_mbit_s,
+            burst_s=options.burst_s,
         )
         box_ids = range(options.first_box, options.first_box + options.boxes)
         stack.enter_context(use_cores(options.client_cores))
