@@ -58,6 +58,7 @@ async def serve_replica(config: CoordinatorConfig) -> None:
     async with contextlib.AsyncExitStack() as stack:
         node = Node(config)
         stack.push_async_callback(node.port.transfers.close)
+        stack.push_async_callback(node.peers.close)
         stack.push_async_callback(node.membership.stop)
         application, gateways, own_gateway = _create_application(node)
         # Peers need this replica's answers to recover, so it listens before it has joined.

@@ -59,6 +59,8 @@ HEARTBEAT_INTERVAL_S = 0.25
 FLOOD_UPDATE_BYTES_MIN = 512 << 10  # a smaller one is cheap, and a successor's gate needs it
 FLOOD_BYTES_MIN = 48 << 20  # of updates that one replica is verifying or forwarding
 FLOOD_LINGER_S = 2.0  # the close that follows a flood then competes with no fetch
+BURST_LEAD_S = 1.5  # before the round's end
+BURST_UPDATE_COUNT_MAX = 1000  # a successor sums this many small updates in about half a second
 
 
 class Node:
@@ -102,6 +104,7 @@ class Node:
         self._flooded_at = -math.inf
         self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
         self.replica.view.on_new_head = self._continue_early_rounds
+        self.replica.uploads.should_presum = self._should_presum
         self._accepting_ids: set[str] = set()  # the replicas that were last seen to take uploads
         self._failed_at = -math.inf
         self.command_leases = CommandLeases(self.secret, self.access)
@@ -254,6 +257,15 @@ class Node:
         is_large = entry.size >= FLOOD_UPDATE_BYTES_MIN
         return self._flood_closer_id if is_flooded and is_large else None
 
+    def _should_presum(self, entry: UploadEntry) -> bool:
+        """In a burst at the round's end, only the closer spends its time on the running sums."""
+        return (
+            self._flood_closer_id in (None, self.config.id)
+            or entry.size >= FLOOD_UPDATE_BYTES_MIN
+            or self.replica.view.get_remaining_s() > BURST_LEAD_S
+            or len(self.replica.uploads.get_uploads(entry.round)) > BURST_UPDATE_COUNT_MAX
+        )
+
     def _list_absences(
         self, round_number: int, base_version: int, uploader_ids: Collection[str]
     ) -> tuple[Absences, Absences]:
@@ -317,6 +329,7 @@ class Node:
             close_error=self.close_failures.get_lasting_failure(),
             missing_data=self.replica.base_failures.get_lasting_failure(),
             settings_checksums=self.guidance.mismatches.settings_checksums,
+            takes_batches=True,
             cluster_id=format_cluster_id(self.config.cluster_suffix),
         )
 

@@ -7,10 +7,13 @@ from random import Random
 
 import pytest
 
+from mirabel.coordinator.rounds.closing_rule import ClosingRule, RoundProgress, UploadActivity
 from mirabel.coordinator.rounds.outages import OutageLog
+from mirabel.coordinator.rounds.roster import get_entry
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S
 from tests.coordinator.test_round_timer import (
     ALWAYS,
+    REPORT,
     ScheduledNode,
     ScheduledUploads,
     get_time_s,
@@ -136,3 +139,11 @@ def test_outages_suspend_a_timer_and_do_not_reset_it(seed):
         expected_s += step_s * (step_s < 1 and is_available and was_available)
         was_available = is_available
         assert log.get_available_s(0.0, now_s) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_queue_of_held_updates_delays_no_round_that_has_every_update(is_listed):
+    activity = UploadActivity(has_queue=True, is_queue_listed=is_listed, idle_s=0.0)
+    expected = {"box": get_entry(REPORT)}
+    progress = RoundProgress(expected, ["box"], [activity], lambda _: 0.0, math.inf, True)
+    assert ClosingRule(120.0).should_close(progress, 0.0) == is_listed

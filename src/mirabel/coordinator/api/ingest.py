@@ -96,10 +96,13 @@ class Ingest:
         )
         idle_s = min(receive_idle_s, now - max(uploads.added_at, self._failed_at))
         has_queue = self.has_backlog
+        listed_ids = tuple(islice(started_ids, STARTED_BOX_COUNT_MAX))
+        named_ids = {*listed_ids, *filter(held_ids.__contains__, self._request_counts)}
         return UploadActivity(
             held_count=len(held_ids),
-            started_box_ids=tuple(islice(started_ids, STARTED_BOX_COUNT_MAX)),
+            started_box_ids=listed_ids,
             has_queue=has_queue,
+            is_queue_listed=not self._port.has_backlog and self._request_counts.keys() <= named_ids,
             idle_s=0.0 if has_queue or self._processing_count else max(idle_s, 0.0),
             failure_age_s=now - failed_at,
             gateway_lag_s=self._port.pool.get_lag_s(),
@@ -233,10 +236,14 @@ class Ingest:
         architecture = await self._replica.read_architecture(head)
         # Cancellation does not stop the thread, and its file must not escape the index.
         entry, payload, file = await asyncio.shield(self._keep_upload(architecture, claim, path))
-        if file is not None:
-            await self._replica.uploads.presum_upload(entry, payload)
-        with forward_from_file(file):
-            await self._replica.sync.forward_upload(entry, payload)
+        # The closer may be waiting for the copy, so that does not wait for the sum.
+        presum = file and asyncio.create_task(self._replica.uploads.presum_upload(entry, payload))
+        try:
+            with forward_from_file(file):
+                await self._replica.sync.forward_upload(entry, payload)
+        finally:
+            if presum:
+                await presum
 
     async def _keep_upload(
         self, architecture: Architecture, claim: UploadClaim, path: Path

@@ -6,6 +6,7 @@ MessagePack, and the payload.
 
 import asyncio
 import contextlib
+import functools
 import io
 import struct
 import weakref
@@ -22,6 +23,7 @@ from msgspec.structs import replace
 
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.api.partial_blobs import PartialBlobs
+from mirabel.coordinator.api.upload_batches import UploadBatcher
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.peers import create_peer_headers
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
@@ -41,7 +43,7 @@ from mirabel.security.credentials import AuthorizationError
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
-UPLOAD_PATH = "/v1/replica/uploads"  # a `StoreUpload`, whose payload a gateway writes to a file
+UPLOAD_PATH = "/v1/replica/uploads"  # frames of `StoreUpload`, which a gateway writes to a file
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its bytes have arrived
 FRAME_BYTES_MAX = 1 << 30
@@ -114,6 +116,13 @@ class PeerClient:
         self._port = port
         self.partial_blobs = PartialBlobs(decode_frame)
         self._headers = create_peer_headers(config, secret)
+        self._batchers = {
+            key: UploadBatcher(functools.partial(self._send_upload_frames, key))
+            for key in self.states
+        }
+
+    async def close(self) -> None:
+        await asyncio.gather(*(item.close() for item in self._batchers.values()))
 
     def is_responsive(self, replica_id: str) -> bool:
         if replica_id == self._own_id:
@@ -134,6 +143,9 @@ class PeerClient:
                             replica_id, request, payload, restart_timeout
                         )
                     sent_uploads.append(key)
+                elif (heartbeat := self.states[replica_id].heartbeat) and heartbeat.takes_batches:
+                    frame = encode_frame_header(request) + payload
+                    return await self._batchers[replica_id].send_frame(frame), b""
                 return await self._send_upload(replica_id, request, payload), b""
             if isinstance(request, ReadBlob | ReadUpload):
                 return await self._read_content(replica_id, request, restart_timeout)
@@ -234,6 +246,14 @@ class PeerClient:
             response = await self._port.post_file(
                 url, self._headers, prefix, _forwarded_file.get(), payload
             )
+            reply: Reply = _decode_response(*response, Reply)[0]
+        return reply
+
+    async def _send_upload_frames(self, replica_id: str, frames: bytes) -> Reply:
+        """One reply answers them all. Its connection is then warm for the close's model too."""
+        url = self.states[replica_id].url + UPLOAD_PATH
+        with _convert_errors(replica_id):
+            response = await self._port.transfers.post_content(url, self._headers, b"", frames)
             reply: Reply = _decode_response(*response, Reply)[0]
         return reply
 

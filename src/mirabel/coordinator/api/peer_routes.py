@@ -87,24 +87,26 @@ class PeerRoutes:
         with spool.create_temporary_path() as path:
             await self._node.port.save_body(request, path, 0, is_from_box=False)
             # Cancellation does not stop the thread, and its file must not escape the index.
-            keeping = asyncio.create_task(self._keep_upload(spool, path, size))
+            keeping = asyncio.create_task(self._keep_uploads(spool, path, size))
             # A cancellation removes the file, and asyncio would log the read's error.
             keeping.add_done_callback(lambda task: task.cancelled() or task.exception())
-            entry, payload, is_new = await asyncio.shield(keeping)
-        if is_new:
-            await replica.uploads.presum_upload(entry, payload)
-        reply, _ = await replica.acceptor.handle_request(StoreUpload(entry), payload)
+            uploads = await asyncio.shield(keeping)
+        await asyncio.gather(
+            *(replica.uploads.presum_upload(*item[:2]) for item in uploads if item[2])
+        )
+        for entry, payload, _ in uploads:
+            reply, _ = await replica.acceptor.handle_request(StoreUpload(entry), payload)
         return web.Response(body=encode_frame_header(reply))
 
-    async def _keep_upload(
+    async def _keep_uploads(
         self, spool: UploadSpool, path: Path, size: int
-    ) -> tuple[UploadEntry, Bytes, bool]:
-        reading = self._executor.submit(_read_upload, spool, path, size)
-        entry, payload, file = await asyncio.wrap_future(reading)
-        uploads = self._node.replica.uploads
-        is_new = uploads.index_upload(entry, file)
-        uploads.record_peer_copy(entry)
-        return entry, payload, is_new
+    ) -> list[tuple[UploadEntry, Bytes, bool]]:
+        reading = self._executor.submit(_read_uploads, spool, path, size)
+        store, uploads = self._node.replica.uploads, []
+        for entry, payload, file in await asyncio.wrap_future(reading):
+            uploads.append((entry, payload, store.index_upload(entry, file)))
+            store.record_peer_copy(entry)
+        return uploads
 
     async def _post_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat, _ = await self._read_frame(request, Heartbeat)
@@ -131,20 +133,25 @@ class PeerRoutes:
             await node.membership.verify_cluster(peer_id, headers.get(CLUSTER_HEADER))
 
 
-def _read_upload(
+def _read_uploads(
     spool: UploadSpool, path: Path, size: int
-) -> tuple[UploadEntry, Bytes, CompleteFile]:
-    """Return the verified upload of a spooled frame."""
+) -> list[tuple[UploadEntry, Bytes, CompleteFile]]:
+    """Return the verified uploads of one or more spooled frames."""
+    entries, payloads, ranges, offset = list[UploadEntry](), list[Bytes](), [], 0
     with open_descriptor(path) as descriptor:
-        file = io.BytesIO(os.pread(descriptor, UPLOAD_HEADER_BYTES_MAX, 0))
-        entry: UploadEntry = decode_frame_header(file, StoreUpload).entry
-        offset = file.tell()
-        if size - offset != entry.size:
-            raise RequestError(400, "wrong_size", f"{size - offset} bytes do not match the entry")
-        buffer = allocate_buffer(entry.size)
-        payload = buffer[: os.preadv(descriptor, [buffer], offset)]
-    _check_digest(payload, entry.digest)
-    return entry, payload, spool.keep_file(path, offset, entry.size)
+        while offset < size:
+            file = io.BytesIO(os.pread(descriptor, UPLOAD_HEADER_BYTES_MAX, offset))
+            entries.append(entry := decode_frame_header(file, StoreUpload).entry)
+            offset += file.tell()
+            if size - offset < entry.size:
+                message = f"{size - offset} bytes do not match the entry"
+                raise RequestError(400, "wrong_size", message)
+            buffer = allocate_buffer(entry.size)
+            payloads.append(buffer[: os.preadv(descriptor, [buffer], offset)])
+            _check_digest(payloads[-1], entry.digest)
+            ranges.append((offset, entry.size))
+            offset += entry.size
+    return list(zip(entries, payloads, spool.keep_ranges(path, ranges), strict=True))
 
 
 def _check_digest(payload: Bytes, expected_digest: str) -> None:

@@ -54,6 +54,7 @@ class UploadStore:
         self._arrivals: dict[int, list[UploadEntry]] = {}  # by round; it only grows
         self._copy_counts: dict[int, dict[UploadEntry, int]] = {}  # by round; only those above 1
         self.added_at = float("-inf")  # of the latest upload, on the event loop's clock
+        self.should_presum: Callable[[UploadEntry], bool] = lambda _: True
 
     def get_uploads(self, round_number: int) -> dict[str, list[HeldUpload]]:
         """By box. Only a new credential or an old upload log gives one box several."""
@@ -111,7 +112,7 @@ class UploadStore:
     async def presum_upload(self, entry: UploadEntry, payload: Bytes) -> None:
         """Add a new update to the running sums. Without this, the close reads its file."""
         head, token = self._view.head, object()
-        if head is None or head.round != entry.round:
+        if head is None or head.round != entry.round or not self.should_presum(entry):
             return
         try:
             self._unsummed[token] = (await self._read_architecture(head), entry, payload)

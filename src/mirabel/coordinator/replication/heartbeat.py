@@ -22,6 +22,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     close_error: str | None = None  # why its attempts to close the open round keep failing
     missing_data: str | None = None  # what the next close needs and no reachable replica has
     settings_checksums: bytes = b""
+    takes_batches: bool = False  # several uploads in one request
     cluster_id: str | None = None
     unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `batches` to these peers
     # In a reply: the uploads of the requester's `unreachable_ids` that this replica hears.

@@ -65,6 +65,7 @@ class UploadActivity(Message, frozen=True, kw_only=True):
     held_count: int = 0
     started_box_ids: tuple[str, ...] = ()  # not held yet; listed only near the round's end
     has_queue: bool = False  # uploads wait for the replicas, perhaps of boxes that it cannot name
+    is_queue_listed: bool = False  # each of those is held, or is in `started_box_ids`
     idle_s: float = math.inf  # since any upload last made progress
     failure_age_s: float = math.inf  # since it saw a replica or a gateway fail
     gateway_lag_s: float = 0.0  # of its slowest process
@@ -152,8 +153,10 @@ class ClosingRule:
         missing_ids = {key for key in expected_ids if key not in progress.held_box_ids}
         lag_max_s = GATEWAY_LAG_MAX_S if progress.expected else BACKLOG_DURATION_MIN_S
         is_lagging = any(item.gateway_lag_s > lag_max_s for item in activities)
-        has_queue = any(item.has_queue for item in activities) or (
-            is_lagging and not progress.has_every_announced_update
+        has_queue = is_lagging and not progress.has_every_announced_update
+        has_queue |= any(
+            item.has_queue and (bool(missing_ids) or not item.is_queue_listed)
+            for item in activities
         )
         has_queue |= progress.is_roster_partial
         if not (missing_ids or has_queue):

@@ -134,6 +134,10 @@ class RoundTimer:
     async def _refresh_heartbeats(self) -> None:
         """An upload may have begun since the last ones, or a peer with missing boxes failed."""
         is_complete = self._node.get_progress().has_every_announced_update
+        heartbeats = self._node.collect_heartbeats().values()
+        has_ended = all(item.remaining_s <= 0 for item in heartbeats if item)
+        if is_complete and has_ended and not self._node.is_awaiting_uploads:
+            return  # they list every upload that began in time
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SLOW_PEER_TIMEOUT_S if is_complete else None):
                 await asyncio.shield(self._node.refresh_heartbeats())

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -88,6 +88,16 @@ class UploadSpool:
     def keep_file(self, path: Path, offset: int, size: int) -> CompleteFile:
         """Move the file out of the reach of any transfer that still writes to `path`. It blocks."""
         return CompleteFile(path.rename(self._create_path()), offset, size, self._remove_file)
+
+    def keep_ranges(self, path: Path, ranges: Sequence[tuple[int, int]]) -> list[CompleteFile]:
+        """Like `keep_file`, for each offset and size. The last one's removal deletes the file."""
+        kept_path, removal_counts = path.rename(self._create_path()), itertools.count(1)
+
+        def remove_range(path: Path) -> None:
+            if next(removal_counts) == len(ranges):
+                self._remove_file(path)
+
+        return [CompleteFile(kept_path, *item, remove_range) for item in ranges]
 
     def write_payload(self, payload: Bytes) -> CompleteFile:
         """It blocks."""
