@@ -65,8 +65,9 @@ class LabelDropper:
             if counted is not None:
                 await disk.run(self._record_counted, counted, machine.used_labels)
             self._drop_from_jobs(await disk.run(dropped.load_tombstones, machine.used_labels))
-            outcomes = (machine.dropped_end_position, machine.used_labels, machine.next_used_labels)
-            await disk.run(dropped.settle_evicted_labels, *outcomes)
+            if dropped.has_tombstones:
+                used = (machine.used_labels, machine.next_used_labels)
+                await disk.run(dropped.settle_evicted_labels, machine.dropped_end_position, *used)
             if machine.used_labels == machine.next_used_labels:
                 await self._audit_log()
 

@@ -66,6 +66,11 @@ class DroppedLabels:
         self._tombstone_failure_counts: Counter[Path] = Counter()
         self._segment_failure_counts: Counter[int] = Counter()
 
+    @property
+    def has_tombstones(self) -> bool:
+        """Whether `settle_evicted_labels` has anything to do."""
+        return bool(self._tombstones)
+
     def load_tombstones(self, used: UsedLabels) -> int:
         """Return the position before which the log has no label, and each tombstone is loaded.
 

@@ -75,6 +75,8 @@ class UsedLabels(NamedTuple):
 
     def drop_labels(self, end_position: int, ranges: Ranges = ()) -> Self:
         """Take the labels before `end_position`, and the waiting ones in `ranges`, as used."""
+        if not self.has_waiting_labels:
+            return type(self)(max(self.position, end_position))
         ranges, exceptions = merge_ranges([(0, end_position), *ranges]), self.list_exceptions()
         return self.create(
             max(self.position, end_position),
@@ -88,6 +90,8 @@ class UsedLabels(NamedTuple):
 
     def get_first_unused_position(self) -> int:
         position = self.gaps[0][0] if self.gaps else self.position
+        if not self.exceptions:
+            return position + 1
         return int(self.list_exceptions().min(initial=position + 1))
 
     def find_unused(self, positions: Array) -> Array:

@@ -264,12 +264,16 @@ class InputMatcher:
         is_any_share = is_founder and is_distinct(camera, self.space, self.positions[variant])
         return self.is_present(camera, signature._replace(share=float(not is_any_share)))
 
-    def find_present_rows(self, camera: Camera, frames: Array) -> Array:
-        """Mark the `frames` of `camera` that are not of a drift that it no longer sees."""
+    def find_present_rows(self, camera: Camera, frames: Array, statistics: Array | None) -> Array:
+        """Mark the `frames` of `camera` that are not of a drift that it no longer sees.
+
+        `statistics` are theirs, if the caller has computed them.
+        """
         condition = describe_condition(camera, self.space)
         if self.space is None or condition is None:
             return np.ones(len(frames), np.bool)
-        statistics = describe_frames(frames).statistics
+        if statistics is None:
+            statistics = describe_frames(frames).statistics
         # Gate data of several conditions hides their distance. Single frames vary more than a view.
         change = measure_energy_change(statistics.mean(axis=0), condition.statistics)
         if condition.share == 1 and change > ENERGY_CHANGE_MIN * (1 + 1 / len(frames)):

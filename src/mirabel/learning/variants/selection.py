@@ -314,7 +314,7 @@ class VariantSelector:
             and np.count_nonzero(examples.is_wrong) / len(examples) < _CORRECT_ERROR_RATE_MAX
         )
         new_cameras = [key for key, x in self._cameras.items() if x.view and x.history is None]
-        is_quiet = not (self._late.drifts or new_cameras)
+        is_quiet, statistics = not (self._late.drifts or new_cameras), None
         if is_quiet and (is_correct or self.inputs.are_ordinary(examples.inputs)):
             self._late.count_labels(0, len(examples), now_s)
         elif space := self.inputs.label_space:
@@ -331,9 +331,12 @@ class VariantSelector:
                     rate = self.alarms.predict_stable_error(own) + _STABLE_EXCESS_MAX
                     outcomes = (statistics[rows], examples.is_wrong[rows])
                     self.inputs.judge_first_view(self._cameras[key], *outcomes, rate)
-            examples = examples.remove_rows(is_late)
+            examples, statistics = examples.remove_rows(is_late), statistics[~is_late]
         examples = self._remove_corrections(examples)
-        attributed, stable = self._attribute_labels(examples, now_s), self.stable_task_indices
+        if statistics is not None and len(statistics) != len(examples):
+            statistics = None
+        attributed = self._attribute_labels(examples, statistics, now_s)
+        stable = self.stable_task_indices
         self.alarms.observe_labels(
             attributed, self.task_indices, stable, now_s, self.list_divided_tasks()
         )
@@ -358,7 +361,9 @@ class VariantSelector:
             return examples.select_rows(~np.isin(examples.task_indices, [*tasks]))
         return examples
 
-    def _attribute_labels(self, examples: Examples, now_s: float) -> Examples:
+    def _attribute_labels(
+        self, examples: Examples, statistics: Array | None, now_s: float
+    ) -> Examples:
         """Score the cameras that share a task. Return the labels that may move a camera."""
         tasks = {key: self._list_camera_tasks(key) for key in self._cameras}
         is_shared = sum(map(len, tasks.values())) > len(frozenset[int]().union(*tasks.values()))
@@ -389,7 +394,8 @@ class VariantSelector:
             if model == STABLE and is_exclusive:
                 is_usable[rows] = self.inputs.is_plausible(camera, self.variant)
             if model == STABLE and may_be_late and np.count_nonzero(examples.is_wrong[rows]):
-                is_usable[rows] &= self.inputs.find_present_rows(camera, examples.inputs[rows])
+                frames = (examples.inputs[rows], None if statistics is None else statistics[rows])
+                is_usable[rows] &= self.inputs.find_present_rows(camera, *frames)
             if is_shared and (rows := rows & is_usable & (examples.variants == model)).any():
                 self.alarms.observe_camera_labels(key, examples.select_rows(rows), now_s)
         return examples.remove_rows(~is_usable)

@@ -38,7 +38,7 @@ _OPPONENT_CHANNELS = np.array([[1, 1, 1], [1.5, -1.5, 0], [0.75, 0.75, -1.5]], n
 _CHANNEL_COUNT_MAX = 4
 _LENGTH_MIN = 3  # of a line that has a curvature
 _TEXTURE_SIDE_MIN = 64  # a smaller frame has too few values for higher moments
-_BATCH_BYTES_MAX = 4 << 20
+_BATCH_BYTES_MAX = 1 << 20  # the temporary arrays of more frames would leave the CPU's caches
 _TEMPORARY_BYTES_MAX = 1 << 17  # a larger array would take new pages from the kernel
 
 
