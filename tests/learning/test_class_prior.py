@@ -6,6 +6,7 @@ import pytest
 
 from mirabel.learning.aggregation.closing import RoundCloser
 from mirabel.learning.exchange.updates import decode_update, replace_record
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.class_mix import decode_shares, encode_class_mix, measure_shares
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import TaskSpec
@@ -15,7 +16,7 @@ from mirabel.learning.training.learner import LocalLearner
 from mirabel.scheduling.costs import ComputeCosts
 from tests.learning import test_closing
 from tests.support import detection, learning
-from tests.support.alignment import ALARM, Fleet, create_frames
+from tests.support.alignment import ALARM, FOG, Fleet, create_frames
 from tests.support.scales import list_examples, measure_errors
 
 POLICY = get_policy("dpp")
@@ -190,3 +191,24 @@ def test_variant_of_scales_keeps_the_classes_that_its_labels_lack(label_count):
         assert not any(decode_update(fleet.model, item)[1].any() for item in updates.values())
         assert len(fleet.close_round(updates).counted) == 3
     assert fleet.measure_error(1) < 0.03
+
+
+@pytest.mark.parametrize(
+    ("class_count", "frame_count", "error_max"), [(3, 260, 0.1), (2, 100, 0.2)]
+)
+def test_labels_that_lack_classes_learn_a_drift_in_one_round(class_count, frame_count, error_max):
+    fleet, updates = Fleet(3), {}
+    for index, learner in enumerate(fleet.learners):
+        data = create_frames(frame_count, index, has_fog=True)
+        learner.start_round(fleet.base.weights[STABLE], fleet.base.version, STABLE)
+        learner.set_focus(ALARM._replace(drifted_cameras=()))
+        learner.add_examples(list_examples(data.select_rows(data.labels[0] < class_count)), 1.0)
+        while step := learner.plan_step(1.0):
+            learner.run_step(step)
+        updates[str(index)] = learner.build_update()
+    fleet.close_round(updates)
+    stable, variant = fleet.base.weights.values()
+    seen, unseen = (FOG.select_rows((FOG.labels[0] < class_count) == x) for x in (True, False))
+    assert measure_errors(fleet.model, variant, seen).max() < error_max
+    before, after = (measure_errors(fleet.model, item, unseen) for item in (stable, variant))
+    assert (after <= before).all()

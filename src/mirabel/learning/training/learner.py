@@ -44,6 +44,8 @@ _DRIFT_EXAMPLE_COUNT = 40
 _STATISTICS_FRAME_COUNT_MIN = 384
 # This many within this time show a stream of labels, which soon corrects the first statistics.
 _STREAM_FRAME_COUNT_MIN, _STREAM_WINDOW_S = 64, 15.0
+# This many frames that lack classes found a variant at once, since waiting would not add classes.
+_FOUNDING_FRAME_COUNT_MIN = 32
 # With no alignment, so few help only a model that errs this often; the alarm may be false.
 _STATISTICS_ERROR_RATE_MIN = 0.4
 # The statistics and scales of fewer steps are worse than a variant's own, so they count in part.
@@ -482,10 +484,12 @@ class LocalLearner:
             return None
         # A drift's first labels wait a round for more. A weak variant would end the early rounds.
         is_new = self.is_founding and not self.is_late
-        if is_new and self.labels.count_labels(state.start_sequence) == 0:
-            return None
+        is_new = is_new and self.labels.count_labels(state.start_sequence) == 0
         slots = self._store.find_recent_slots(now_s)
-        if self.labels and self._store.count_frames(slots) >= self._settings.scales.batch_size // 2:
+        frame_count = self._store.count_frames(slots)
+        if is_new and (frame_count < _FOUNDING_FRAME_COUNT_MIN or self._covers_classes(now_s)):
+            return None
+        if self.labels and frame_count >= self._settings.scales.batch_size // 2:
             return self._plan_fit_step(state, slots, now_s)
         start = state.end_sequence if state.pooled_steps else 0
         positions, sequences = self.labels.list_labels(start)
