@@ -21,6 +21,8 @@ class ReplyStream(Protocol):
 
     def send_reply(self, request_id: str, reply: bytes, has_version: bool) -> None: ...
 
+    def flush(self) -> None: ...
+
     def can_send_at_once(self, byte_count: int) -> bool: ...
 
 
@@ -55,18 +57,33 @@ class Call:
         if error is not None:
             self._accept_reply(error.encode_reply())
             return
+        is_inference, name = self._stream.method in translation.INFERENCE_METHODS, ""
+        may_repeat = is_inference and not is_compressed
+        if may_repeat and (repeated := translation.translate_repeated_request(message)):
+            self._request_id, self._request, self._unparsed = repeated[0], repeated[1:], None
+            self._call_handler(b"")
+            return
+        if is_inference and (loaded := self._engine.loaded):
+            name, _ = _find_names(message, is_compressed)
+            name = name if name in (*loaded.model.spec.task_names, ALL_TASKS) else ""
         steps = self._translate_message(message, is_compressed)
-        job = Job(steps, len(message), self._check_expiry, check_expiry=self._check_expiry)
+        job = Job(steps, len(message), self._check_expiry, 0.0, self._check_expiry, name)
         self._run_job(job, self._call_handler)
 
     def send_reply(self, reply: PendingReply, content: bytes, has_version: bool = True) -> bool:
-        self._has_version = has_version
-        self._accept_reply(content)
-        return True
+        """The caller's `flush` sends it, with the batch's other answers of this connection."""
+        self._pending_reply = None
+        self._stream.send_reply(self._request_id, content, has_version)
+        return False
+
+    def watch_reply(self, reply_index: int, on_sent: Callable[[float], None]) -> bool:
+        return False
 
     def flush(self) -> None:
         if self._pending_reply is not None and self._pending_reply.content is not None:
             self._accept_reply(self._pending_reply.content)
+        else:
+            self._stream.flush()
 
     def can_send_at_once(self, byte_count: int) -> bool:
         return self._stream.can_send_at_once(byte_count)
@@ -120,9 +137,11 @@ class Call:
             if self._unparsed and self._stream.method == translation.STREAMING_METHOD:
                 _, self._request_id = _find_names(*self._unparsed)
             self._stream.send_reply(self._request_id, reply, self._has_version)
-        else:
+            self._stream.flush()
+        elif reply.content is None:
             self._pending_reply = reply
-            self.flush()
+        else:
+            self._accept_reply(reply.content)
 
 
 def _find_names(message: Body, is_compressed: bool) -> tuple[str, str]:

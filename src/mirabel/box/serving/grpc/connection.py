@@ -89,6 +89,7 @@ class GrpcConnection(Connection):
         self._peak_stream_count = 0  # since the tables were last compacted
         self._unparsed_stream: Stream | None = None  # its input may hold a complete message
         self._stream_input_bytes = 0
+        self.is_parsing = False
         self._error_code: int | None = http2.NO_ERROR  # None once GOAWAY has named it
         self._handle_requests(now_s)
 
@@ -211,12 +212,14 @@ class GrpcConnection(Connection):
     def _handle_requests(self, now_s: float) -> None:
         # The kernel stamps only the newest bytes of a read, so a shared connection is read at once.
         self._pool.waited_on_at_s, slice_end_s = now_s, now_s + _TIME_SLICE_S
+        self.is_parsing = True
         while self._parse_step(now_s):
             has_input = self._reader.buffer or self._unparsed_stream
             if has_input and time.monotonic() > slice_end_s:
                 self._is_paused = True
                 self._pool.loop.defer(self._resume)
                 break
+        self.is_parsing = False
         self.flush()
         if self._count_input_bytes() != self._buffered_bytes:
             self._account_input()

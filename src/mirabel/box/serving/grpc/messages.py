@@ -13,7 +13,8 @@ from google.protobuf.message import DecodeError
 
 # Serializers write fields in the order of their numbers, so this much has a request's name and id.
 NAME_PREFIX_BYTES = 4096
-_SEARCHED_FIELD_COUNT_MAX = 64
+_SEARCHED_FIELD_COUNT_MAX, _SPLIT_FIELD_COUNT_MAX = 64, 24
+_ID_TAG, _RAW_INPUT_TAG = 0x1A, 0x3A  # of fields 3 and 7
 
 _Field = descriptor_pb2.FieldDescriptorProto
 _VARINT, _LENGTH_DELIMITED, _FIXED_BYTES = 0, 2, {1: 8, 5: 4}  # wire types
@@ -139,7 +140,41 @@ def find_request_names(content: memoryview) -> tuple[str, str]:
     return name, request_id
 
 
-def _read_varint(content: memoryview, start: int) -> tuple[int, int]:
+def split_request(content: bytes | bytearray) -> tuple[bytes, str, int] | None:
+    """Return a `ModelInferRequest`'s other fields, its id, and the offset of its raw input.
+
+    Return None unless it has few and short fields, and ends with that input.
+    """
+    end = id_start = id_end = 0
+    try:
+        for _ in range(_SPLIT_FIELD_COUNT_MAX):
+            tag, byte_count = content[end], content[end + 1]
+            if tag == _RAW_INPUT_TAG:
+                byte_count, start = _read_varint(content, end + 1)
+                if start + byte_count != len(content):
+                    return None
+                request_id = content[id_start + 2 : id_end].decode()
+                return bytes(content[:id_start] + content[id_end:end]), request_id, start
+            if tag & 0x87 != _LENGTH_DELIMITED or byte_count > 0x7F or (tag == _ID_TAG and id_end):
+                return None
+            if tag == _ID_TAG:
+                id_start, id_end = end, end + 2 + byte_count
+            end += 2 + byte_count
+    except (IndexError, UnicodeDecodeError, DecodeError):
+        pass
+    return None
+
+
+def encode_field(number: int, content: bytes) -> bytes:
+    """Encode a string, bytes or a message, whose field's `number` is under 16."""
+    head, byte_count = [number << 3 | _LENGTH_DELIMITED], len(content)
+    while byte_count > 0x7F:
+        head.append(byte_count & 0x7F | 0x80)
+        byte_count >>= 7
+    return bytes((*head, byte_count)) + content
+
+
+def _read_varint(content: bytes | bytearray | memoryview, start: int) -> tuple[int, int]:
     """Return its value and its end."""
     value = 0
     for index, byte in enumerate(content[start : start + 10]):

@@ -34,6 +34,7 @@ _ERROR_LENGTH_MAX = 512  # clients refuse trailers above 8 KiB
 class Transport(Protocol):
     session: http2.Session
     has_unsent_version: bool
+    is_parsing: bool  # it flushes afterwards
     blocked_streams: dict["Stream", float]  # since when
 
     def remove_stream(self, stream: "Stream") -> None: ...
@@ -118,7 +119,7 @@ class Stream:
         return byte_count <= window_bytes and self._transport.can_send_at_once(byte_count)
 
     def send_reply(self, request_id: str, reply: bytes, has_version: bool) -> None:
-        """Send the response for the HTTP `reply`. The engine calls this, so it must not raise."""
+        """Queue the response for the HTTP `reply`. The engine calls this, so it must not raise."""
         if self._is_removed:
             return
         if len(self._output) > self._pool.settings.buffered_bytes_max:
@@ -138,7 +139,10 @@ class Stream:
         except Exception:
             logger.exception("connection_failed")
             self._transport.close()
-        self._transport.flush()
+
+    def flush(self) -> None:
+        if not self._transport.is_parsing:
+            self._transport.flush()
 
     def send_output(self) -> None:
         """Give the session what flow control allows, and the status after the last response."""

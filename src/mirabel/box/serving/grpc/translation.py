@@ -11,7 +11,12 @@ import msgspec
 from google.protobuf.json_format import ParseDict
 from google.protobuf.message import DecodeError
 
-from mirabel.box.serving.grpc.messages import MESSAGE_TYPES, scan_fields
+from mirabel.box.serving.grpc.messages import (
+    MESSAGE_TYPES,
+    encode_field,
+    scan_fields,
+    split_request,
+)
 from mirabel.box.serving.http import Body, HttpError
 from mirabel.box.serving.inputs import JSON_STEP_BYTES
 from mirabel.box.serving.jobs import Steps
@@ -40,7 +45,21 @@ _UNSCANNED_BYTES_MAX = 1 << 16
 _STEP_ELEMENT_COUNT, _STEP_FIELD_COUNT = 8192, 256
 _BYTE_S, _PACKED_BYTE_S, _STEP_S = 1e-9, 1.2e-8, 0.001
 _JSON_LENGTH_HEADER = b"Inference-Header-Content-Length: "
+_REPEATED_BYTES_MAX = 1 << 18  # a longer message is copied in a job
+_ID_FIELD, _RAW_OUTPUT_FIELD, _INFER_RESPONSE_FIELD = 3, 6, 2
+_PLACEHOLDER = msgspec.Raw(b"\0")  # JSON escapes that byte everywhere else
+
+
+class _Answer(msgspec.Struct, gc=False):
+    model_name: str
+    model_version: str
+    id: str
+    parameters: dict[str, Any]
+    outputs: msgspec.Raw
+
+
 _encode_json, _decode_json = msgspec.json.Encoder().encode, msgspec.json.Decoder().decode
+_decode_answer = msgspec.json.Decoder(_Answer).decode
 
 
 def parse_message(method: str, content: Body) -> Steps[Any]:
@@ -85,6 +104,41 @@ def translate_request(method: str, request: Any) -> Steps[tuple[bytes, bytes]]:
     return encode_request_head(method, name, version, len(text), len(binary)), text + binary
 
 
+def translate_repeated_request(content: Body) -> tuple[str, bytes, bytes] | None:
+    """Return the id, and the result of `translate_request`, for a usual inference call.
+
+    A client's calls differ only in their id and raw input, so the rest is translated once.
+    """
+    if len(content) > _REPEATED_BYTES_MAX or (parts := split_request(content)) is None:
+        return None
+    other_fields, request_id, start = parts
+    if (template := _create_request_template(other_fields)) is None:
+        return None
+    (name, version, text), binary_bytes = template, len(content) - start
+    text %= binary_bytes, _encode_json(request_id or None)
+    head = encode_request_head("ModelInfer", name, version, len(text), binary_bytes)
+    return request_id, head, text + memoryview(content)[start:]
+
+
+@functools.lru_cache(maxsize=256)
+def _create_request_template(content: bytes) -> tuple[str, str, bytes] | None:
+    """Return the model's name and version, and JSON that takes the input's size and the id."""
+    try:
+        request = MESSAGE_TYPES["ModelInferRequest"].FromString(content)
+    except DecodeError:
+        return None
+    if len(request.inputs) != 1 or request.inputs[0].HasField("contents"):
+        return None
+    if len(request.inputs[0].shape) + len(request.outputs) > _ENTRY_COUNT_MAX // 2:
+        return None
+    tensor = _describe_tensor(request.inputs[0]) | {
+        "parameters": {"binary_data_size": _PLACEHOLDER}
+    }
+    text = _encode_document(request, tensor, _PLACEHOLDER).replace(b"%", b"%%")
+    text = text.replace(b"\0", b"%d", 1).replace(b"\0", b"%b")
+    return request.model_name, request.model_version, text
+
+
 @functools.lru_cache(maxsize=256)
 def encode_request_head(
     method: str, name: str, version: str, json_bytes: int, binary_bytes: int
@@ -107,7 +161,7 @@ def _encode_inference(request: Any) -> Steps[tuple[bytes, bytes]]:
     entry_count += len(source.contents.bytes_contents)
     if entry_count > _ENTRY_COUNT_MAX:
         raise _create_count_error()
-    tensor = {"name": source.name, "datatype": source.datatype, "shape": source.shape[:]}
+    tensor = _describe_tensor(source)
     if raw_inputs:
         binary = raw_inputs[0]
         tensor["parameters"] = {"binary_data_size": len(binary)}
@@ -119,12 +173,20 @@ def _encode_inference(request: Any) -> Steps[tuple[bytes, bytes]]:
             tensor["parameters"] = {"binary_data_size": len(binary)}
         else:
             tensor["data"] = yield from _encode_numbers(values)
+    return _encode_document(request, tensor, request.id or None), binary
+
+
+def _describe_tensor(source: Any) -> dict[str, Any]:
+    return {"name": source.name, "datatype": source.datatype, "shape": source.shape[:]}
+
+
+def _encode_document(request: Any, tensor: dict[str, Any], request_id: object) -> bytes:
     parameters = {name: _get_value(value) for name, value in request.parameters.items()}
     parameters["binary_data_output"] = True
-    document = {"inputs": [tensor], "id": request.id or None, "parameters": parameters}
+    document = {"inputs": [tensor], "id": request_id, "parameters": parameters}
     if request.outputs:
         document["outputs"] = [_convert_output(output) for output in request.outputs]
-    return _encode_json(document), binary
+    return _encode_json(document)
 
 
 def _create_count_error() -> HttpError:
@@ -159,6 +221,9 @@ def translate_reply(method: str, request_id: str, reply: bytes) -> bytes:
     status = int(head[9:12])
     json_length = head.partition(_JSON_LENGTH_HEADER)[2].partition(b"\r\n")[0]
     json_bytes = int(json_length or len(body))
+    if status == 200 and method in INFERENCE_METHODS:
+        answer = _encode_answer(_decode_answer(body[:json_bytes]), body[json_bytes:])
+        return encode_field(_INFER_RESPONSE_FIELD, answer) if method == STREAMING_METHOD else answer
     document = _decode_json(body[:json_bytes])
     response = MESSAGE_TYPES[f"{method}Response"]()
     if method == STREAMING_METHOD and status != 200:  # the stream continues
@@ -167,9 +232,6 @@ def translate_reply(method: str, request_id: str, reply: bytes) -> bytes:
         response.ready = False
     elif status != 200 and "error" in document:  # a readiness route's 503 has none
         raise HttpError(status, document["error"])
-    elif method in INFERENCE_METHODS:
-        answer = response.infer_response if method == STREAMING_METHOD else response
-        _fill_answer(answer, document, body[json_bytes:])
     else:
         if field_name := {"ModelConfig": "config", "RepositoryIndex": "models"}.get(method):
             document = {field_name: document}
@@ -178,13 +240,36 @@ def translate_reply(method: str, request_id: str, reply: bytes) -> bytes:
     return content
 
 
-def _fill_answer(answer: Any, document: dict[str, Any], binary: bytes) -> None:
-    answer.model_name, answer.model_version = document["model_name"], document["model_version"]
-    answer.id = document["id"]
-    for name, value in document["parameters"].items():
-        setattr(answer.parameters[name], _PARAMETER_FIELDS.get(type(value), "string_param"), value)
-    end = 0
-    for output in document["outputs"]:
+def _encode_answer(answer: _Answer, binary: bytes) -> bytes:
+    """A message's fields may come in any order, so those that answers share are encoded once."""
+    token = answer.parameters.pop("label_token", "")
+    names, parameters = (answer.model_name, answer.model_version), (*answer.parameters.items(),)
+    shared, sizes = _encode_shared_fields(*names, parameters, bytes(answer.outputs))
+    parts, end = [shared, encode_field(_ID_FIELD, answer.id.encode())], 0
+    if token:
+        parts += _encode_token_start(len(token)), token.encode()
+    for byte_count in sizes:
+        parts.append(encode_field(_RAW_OUTPUT_FIELD, binary[end : (end := end + byte_count)]))
+    return b"".join(parts)
+
+
+@functools.lru_cache(maxsize=256)
+def _encode_shared_fields(
+    name: str, version: str, parameters: tuple[tuple[str, object], ...], outputs: bytes
+) -> tuple[bytes, tuple[int, ...]]:
+    """Also return the size of each output's data. `outputs` is JSON."""
+    answer, sizes = MESSAGE_TYPES["ModelInferResponse"](model_name=name, model_version=version), []
+    for key, value in parameters:
+        setattr(answer.parameters[key], _PARAMETER_FIELDS.get(type(value), "string_param"), value)
+    for output in _decode_json(outputs):
         answer.outputs.add(name=output["name"], datatype=output["datatype"], shape=output["shape"])
-        start, end = end, end + output["parameters"]["binary_data_size"]
-        answer.raw_output_contents.append(binary[start:end])
+        sizes.append(output["parameters"]["binary_data_size"])
+    return answer.SerializeToString(), tuple(sizes)
+
+
+@functools.cache
+def _encode_token_start(length: int) -> bytes:
+    """Return what precedes a label token of `length` ASCII characters."""
+    parameters = {"label_token": {"string_param": "0" * length}}
+    content: bytes = MESSAGE_TYPES["ModelInferResponse"](parameters=parameters).SerializeToString()
+    return content[:-length]
