@@ -19,8 +19,10 @@ from mirabel.learning.model.class_moments import count_aligned_layers, estimate_
 from mirabel.learning.model.detections import narrow_labels, select_confident_boxes
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.model.model_files import BASE_DIGEST
+from mirabel.learning.model.spec import NO_LABEL
 from mirabel.learning.training.crowds import may_lose_answers
 from mirabel.learning.training.distinct_frames import DistinctFrames
+from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.scale_gradients import create_scaled_network
 
 BATCH_SIZE = 32
@@ -38,6 +40,8 @@ _CONFIDENCE_GAIN_MIN = 0.005
 # Below this gain, much of an estimate may come from a crowd or a fixed view, so it is shortened in
 # proportion. Half of a step has about three quarters of its benefit and a quarter of its harm.
 _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN = 0.1, 0.4
+# Of McNemar's test on labelled frames. It is high, since successive frames are often alike.
+_LABEL_Z_SCORE_MIN = 3.0
 
 
 class Estimate(NamedTuple):
@@ -79,6 +83,8 @@ class Aligner:
         self._labels = deque[Array](maxlen=_WINDOW_BATCH_COUNT)  # of the first and the last pass
         self._round_batch_count = 0
         self.estimate: Estimate | None = None  # `None` if it has nothing to upload
+        self._confirmed: Estimate | None = None  # by labels, although the answers left a doubt
+        self.unchecked: Estimate | None = None  # withheld for that doubt, until `check_labels`
 
     def start_round(self, base: Weights, is_stable: bool) -> None:
         """A box that has not held the stable model takes the published one, with these heads."""
@@ -154,6 +160,39 @@ class Aligner:
         if len(self._answers) == _PASS_COUNT:
             self._finish_batch(changes)
 
+    def check_labels(self, batch: Batch) -> None:
+        """Accept `unchecked` if it answers the labelled frames of `batch` clearly better.
+
+        If a drift gives every frame one class, the answers cannot tell a repair from a lost crowd.
+        """
+        estimate, self.unchecked = self.unchecked, None
+        if estimate is None:
+            return
+        model, rows = self._model, self._list_task_indices()
+        labels = np.full((model.task_count, len(batch.inputs)), NO_LABEL)
+        labels[batch.task_indices, batch.rows] = narrow_labels(batch.labels)
+        tasks, gate_labels = [model.spec.tasks[i] for i in rows], self._stable[scales.ANCHOR_LABELS]
+        # These would not show what the step does to the other tasks, or to the other classes.
+        if (labels[rows] < 0).all(axis=1).any():
+            return
+        if may_lose_answers(tasks, labels[rows], labels[rows], gate_labels[rows]):
+            return
+        was_wrong, is_wrong = (self._find_wrong(batch, x) for x in (0.0, estimate.changes))
+        gains = np.bincount(batch.task_indices, 1.0 * was_wrong - is_wrong)
+        changed_counts = np.bincount(batch.task_indices, was_wrong != is_wrong)
+        is_better = gains.sum() > _LABEL_Z_SCORE_MIN * math.sqrt(changed_counts.sum())
+        if is_better and (gains >= -np.sqrt(changed_counts)).all():
+            self.estimate = self._confirmed = estimate
+
+    def _find_wrong(self, batch: Batch, changes: FloatArray | float) -> Array:
+        model, stable, tasks = self._model, self._stable, batch.task_indices
+        self._network = self._network or create_scaled_network(model, stable)
+        statistics = np.stack([stable[name] for name in _STATISTIC_NAMES]) + changes
+        merged = scales.merge_statistics(stable[scales.GAIN], stable[scales.SHIFT], *statistics)
+        features = self._network.run_frozen(batch.inputs, *merged).features[batch.rows]
+        answers = model.decide_labels(model.classify_features(stable, features, tasks), tasks)
+        return model.find_wrong(answers, batch.labels, tasks)
+
     def _finish_batch(self, changes: FloatArray) -> None:
         gains = self._answers[-1].confidences - self._answers[0].confidences
         labels = np.stack([self._answers[0].labels, self._answers[-1].labels])
@@ -164,21 +203,27 @@ class Aligner:
         self._changes.append(changes)
         self._confidence_gains.append(gains)
         self._labels.append(labels)
-        gains, self.estimate = np.concatenate(self._confidence_gains), None
+        gains, self.estimate = np.concatenate(self._confidence_gains), self._confirmed
+        changes, pass_count = np.mean(self._changes, axis=0), _PASS_COUNT * len(self._changes)
+        self.unchecked = None
         gain, error = float(gains.mean()), gains.std() / math.sqrt(len(gains))
         before, after = np.concatenate(self._labels, axis=2)
         tasks, gate_labels = self._model.spec.tasks, self._stable[scales.ANCHOR_LABELS]
-        rows = [i for i in range(len(tasks)) if i in self.task_indices or not self.task_indices]
+        rows = self._list_task_indices()
         if may_lose_answers([tasks[i] for i in rows], before[rows], after[rows], gate_labels[rows]):
             gain = 0.0
         fraction = min(max(gain / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
         if gain - error <= _CONFIDENCE_GAIN_MIN:
             if not self._has_aligned_base or len(self._changes) < _DECIDING_BATCH_COUNT:
+                self.unchecked = Estimate(changes, len(gains), pass_count)
                 return
             # Silence would keep a variant that a few early batches founded by chance.
             fraction *= min(max((gain - _CONFIDENCE_GAIN_MIN) / (error or 1), 0), 1)
-        changes, pass_count = np.mean(self._changes, axis=0), _PASS_COUNT * len(self._changes)
         self.estimate = Estimate(fraction * changes, len(gains), pass_count)
+
+    def _list_task_indices(self) -> list[int]:
+        indices = range(self._model.task_count)
+        return [index for index in indices if index in self.task_indices or not self.task_indices]
 
     def _decide_answers(self, weights: Weights, features: FloatArray) -> _Answers:
         model, labels, confidences = self._model, [], []

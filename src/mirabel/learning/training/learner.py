@@ -51,6 +51,7 @@ _STATISTICS_ERROR_RATE_MIN = 0.4
 # The statistics and scales of fewer steps are worse than a variant's own, so they count in part.
 _WHOLE_UPDATE_STEP_COUNT = 32
 _RECENT_ROW_FRACTION = 0.9  # of a batch; the other rows are replayed
+_CHECKED_FRAME_COUNT = 32  # labelled frames that judge an alignment; at least half as many
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
 
 # An update has steps of one kind: "fit" for few labels, "pooled" for fewer, "alignment" for none.
@@ -333,18 +334,33 @@ class LocalLearner:
         if self._has_many_frames(now_s) and self._covers_classes(now_s):
             return None
         self._apply_estimate(state, aligner)  # of earlier rounds
+        if aligner.unchecked and (step := self._plan_label_check()):
+            return step
         if (frames := aligner.plan_pass()) is None:
             return None
         row_count = len(frames) // _PASS_COUNT_PER_STEP
         units = compute_step_units(self._model, self._costs, row_count, OperationCounter())
         return Step(units, Batch(frames, np.zeros(0, np.intp), np.zeros(0, np.int64)), "alignment")
 
+    def _plan_label_check(self) -> Step | None:
+        """It draws no label: the update has only the alignment."""
+        positions, _ = self.labels.list_labels(0)
+        frames = self._store.read_frames(positions, _CHECKED_FRAME_COUNT, self._task_priorities)
+        if frames is None or len(frames[0].inputs) < _CHECKED_FRAME_COUNT // 2:
+            return None
+        row_count = 2 * len(frames[0].inputs) // _PASS_COUNT_PER_STEP
+        units = compute_step_units(self._model, self._costs, row_count, OperationCounter())
+        return Step(units, frames[0], "alignment")
+
     def run_step(self, step: Step) -> None:
         if self._round is None:
             raise RuntimeError("run_step was called before start_round")
         if step.kind == "alignment" and self._aligner is not None:
             with np.errstate(all="ignore"):
-                self._aligner.run_pass()
+                if len(step.batch.labels):
+                    self._aligner.check_labels(step.batch)
+                else:
+                    self._aligner.run_pass()
             self._apply_estimate(self._round, self._aligner)
             return
         if step.kind == "pooled":
