@@ -71,6 +71,9 @@ class Announcement(NamedTuple):
 
     def is_urgent(self, reported: "Announcement") -> bool:
         """Return whether the difference from `reported` must not wait for a periodic report."""
+        was_alarmed = reported.candidacy is not None and reported.candidacy.group & 2
+        if was_alarmed and reported.round and not self.round:  # an early round would wait for it
+            return True
         if self.candidacy is None:
             return False
         # A new group has no threshold until the leader has counted it. Labels come and go in every

@@ -3,6 +3,7 @@
 import pytest
 
 from mirabel.scheduling import report_timing
+from mirabel.scheduling.cohorts import Announcement, Candidacy, compute_group
 from tests.support.waiting import wait_until_async
 
 
@@ -18,3 +19,9 @@ async def test_box_with_no_update_reports_that_without_waiting_for_the_interval(
     await wait_until_async(lambda: len({item.demand.sequence for item in box.fleet.reports}) > 1)
     await box.send_checkpoint(None)
     await box.wait_for_result(box.fleet.round, "nothing_new")
+
+
+@pytest.mark.parametrize("was_alarmed", [False, True])
+def test_only_an_alarmed_box_withdraws_its_announcement_at_once(was_alarmed):
+    candidacy = Candidacy(compute_group(0, was_alarmed, has_labels=True), 1.0, 1.0)
+    assert Announcement(0, candidacy).is_urgent(Announcement(5, candidacy)) == was_alarmed

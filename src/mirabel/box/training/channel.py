@@ -108,6 +108,10 @@ class TrainerChannel:
             prefix = _SNAPSHOT_PREFIX.pack(sequence + 1, parameters.nbytes, len(header))
             os.pwrite(descriptor, prefix, 0)
 
+    def clear_snapshots(self) -> None:
+        for *_, descriptor in self._list_snapshots():
+            os.pwrite(descriptor, bytes(_SNAPSHOT_PREFIX.size), 0)
+
     def wait_for_job(self, timeout_s: float) -> bool:
         poller = select.poll()
         poller.register(self._trainer_socket, select.POLLIN)

@@ -158,9 +158,14 @@ class TrainerCore:
         return self._advance_step(job, learner, now_s, job.stop_time_s)
 
     def get_snapshot(self) -> Snapshot | None:
-        """Return the state after the last step. The next step changes its parameters."""
+        """Return the state after the last step. The next step changes its parameters.
+
+        There is none while an alignment is awaited, which a recovered update would displace.
+        """
         job, learner = self.job, self._get_training_learner()
-        if job is None or learner is None or (progress := learner.get_progress()) is None:
+        if job is None or learner is None or learner.is_awaiting_alignment:
+            return None
+        if (progress := learner.get_progress()) is None:
             return None
         record, next_used_labels, parameters, fraction = progress
         base = job.training_base if self._turn else job.base

@@ -23,7 +23,7 @@ from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
 from mirabel.box.training.label_positions import read_labels, read_labels_again
-from mirabel.box.training.messages import TrainingJob
+from mirabel.box.training.messages import Snapshot, TrainingJob
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.allocator import release_free_memory
 from mirabel.learning.model.backbone import Weights
@@ -65,6 +65,7 @@ class Trainer:
         self._failures = FailureLog("training_model_load")
         self._log_failures = FailureLog("label_log_read")
         self._has_mapped_file = False
+        self._has_snapshot = False  # of this process
         self._deferred_flushes: list[LabelFlush] = []  # as of the last job, if that was deferred
 
     def run(self) -> None:
@@ -92,6 +93,9 @@ class Trainer:
             arguments, unread = (self._data_dir, log.position, version), log.list_unread_ranges()
             read_log = functools.partial(read_labels_again, *arguments, omitted=unread)
             self._core.restore_labels(read_log, unread, now_s)
+            # A later onset discards steps, and drifted cameras start an alignment.
+            if self._has_snapshot and job.focus.is_alarmed and not self._core.get_snapshot():
+                self._replace_snapshot(None)
         if self._has_mapped_file:
             self._release_memory()
 
@@ -102,8 +106,8 @@ class Trainer:
         if cameras:
             self._core.add_frames(self._shared_state.cameras.take_frames(cameras))
         wake_time_s, message, has_run_step, has_new_snapshot = self._core.run_next_step(now_s)
-        if has_new_snapshot and (snapshot := self._core.get_snapshot()):
-            self._channel.write_snapshot(snapshot)
+        if has_new_snapshot:
+            self._replace_snapshot(self._core.get_snapshot())
         if has_run_step:
             cpu_s = time.process_time() - cpu_start_s
             self._shared_state.add_training_s(self._device.get_step_duration_s(cpu_s))
@@ -116,6 +120,13 @@ class Trainer:
         if job and cameras and job.focus.is_alarmed:
             return min(wake_time_s, now_s + FRAME_POLL_INTERVAL_S)
         return wake_time_s
+
+    def _replace_snapshot(self, snapshot: Snapshot | None) -> None:
+        if snapshot is not None:
+            self._channel.write_snapshot(snapshot)
+        elif self._has_snapshot:
+            self._channel.clear_snapshots()
+        self._has_snapshot = snapshot is not None
 
     def _map_model_file(self, file: ModelFile) -> tuple[Model, Weights]:
         path = get_model_path(self._data_dir, file)
