@@ -256,17 +256,26 @@ class CoordinatorClient:
             raise UnavailableError(f"GET {url}{STREAM_PATH}: {error!r}") from error
 
     async def read_current_model(self) -> ModelPointer:
-        """Return the newest committed version. The read is linearizable."""
+        """Return the newest committed version. The read is linearizable.
+
+        A box reads it as it boots, perhaps with a whole depot, whose handshakes then queue. So an
+        overdue request continues while the next replica gets one too.
+        """
 
         async def read_pointer(url: str) -> ModelPointer:
-            async with self._request("GET", f"{url}/v1/model") as response:
+            timeout_s = max(QUEUED_DOWNLOAD_TIMEOUT_FACTOR * self._base_timeout_s, self._timeout_s)
+            timeout = aiohttp.ClientTimeout(total=timeout_s)
+            async with self._request("GET", f"{url}/v1/model", timeout=timeout) as response:
                 reply = msgspec.json.decode(await _read_reply(response), type=AttestedPointer)
                 pointer = ModelPointer(*msgspec.structs.astuple(reply)[:-1])
                 if self.model_verifier:
                     self.model_verifier.check_pointer(pointer, reply.attestation)
                 return pointer
 
-        return await self._try_replicas(read_pointer)
+        async def read_hedged_pointer(url: str) -> ModelPointer:
+            return (await self._hedge_request(read_pointer, url, self._link_timeout_s))[1]
+
+        return await self._try_replicas(read_hedged_pointer)
 
     async def read_version(self, version: int) -> ModelPointer:
         path = f"/v1/versions/{version}"
@@ -711,9 +720,18 @@ class CoordinatorClient:
         """
         if self.is_connected:
             return url, await send(url)
+        interval_s = max(self._probe_interval_s, self._link_timeout_s)
+        return await self._hedge_request(send, url, interval_s, should_hedge)
+
+    async def _hedge_request(
+        self,
+        send: Callable[[str], Awaitable[T]],
+        url: str,
+        interval_s: float,
+        should_hedge: Callable[[], bool] = lambda: True,
+    ) -> tuple[str, T]:
         index = self.urls.index(url)
         other_urls = itertools.cycle(self.urls[index + 1 :] + self.urls[:index])
-        interval_s = max(self._probe_interval_s, self._link_timeout_s)
         urls_by_task: dict[asyncio.Future[T], str] = {}
 
         def start_request(replica_url: str) -> None:
