@@ -185,3 +185,17 @@ def test_request_whose_reply_would_wait_past_its_deadline_is_refused():
     assert core.submit("large", (0,), 11, 0.0, DEADLINE_S, 0.0) is None
     assert core.start_batch(0.0).end_s > 0.06
     assert core.submit("hazard", (2,), 1, 0.0, 0.06, 0.0, priority=1, is_pipelined=True)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_overtaken_requests_are_on_time_although_the_speed_of_workers_varies(seed):
+    device, generator = Device(0.0005, 0.002, 2), np.random.default_rng(seed)
+    requests = draw_requests(generator, 2 * device.rows_per_s, DURATION_S, Request(0))
+    requests += draw_requests(
+        generator, 0.4 * device.rows_per_s, DURATION_S, Request(0, 1, 1, 0.07)
+    )
+    requests.sort()
+    latencies_s = simulate_requests(
+        device, requests, lambda start_s: 1 + 0.8 * (start_s % 0.5 > 0.35)
+    )
+    assert not np.any(latencies_s > [request.timeout_s for request in requests])

@@ -41,9 +41,9 @@ ROUNDING_S = 1e-6  # exceeds the rounding errors of `idle_until_s`
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
 # the second, so that batches stay large and other routes find room.
 SLACK_FRACTION, OVERLOAD_SLACK_FRACTION = 0.25, 0.7
-# Until an overload has been measured, busy workers and the event loop may slow each other by an
-# unknown amount. With several workers, every route then leaves this much more.
-_ONSET_SLACK_FRACTION = 0.5
+# Busy workers and the event loop slow each other, by up to half from one batch to the next. With
+# several workers, every request leaves this much more of its wait, also when it is overtaken.
+_WORKER_SLACK_FRACTION = 0.5
 # Without a replay, delays add up. Every route leaves a guard for up to so many batches in line.
 _GUARDED_BATCH_COUNT = 2
 # Other requests stay on time if decoding takes twice its prediction. The margin covers this much.
@@ -56,6 +56,7 @@ _BATCH_OVERHEADS_MIN, _BURST_FRACTION_MAX = 4.1, 0.45
 _HIGHER_WORK_FACTOR = 2.0
 # They need not overtake for the time by which their timeout exceeds this part of a request's.
 _OVERTAKING_FRACTION = 0.75
+_BLOCKING_FRACTION = 0.4  # of their timeout
 # Above this, a second model's overhead takes too much of the time that is left for training.
 _TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
@@ -209,7 +210,7 @@ class ServingCore(Generic[R]):
         camera = route if camera is None else camera
         start_s = self._free_at_s if self._free_at_s > time_s else time_s
         second_pass_s = reserve_s = slack_fraction = 0.0
-        has_higher = False
+        has_higher, worker_fraction = False, _WORKER_SLACK_FRACTION * self._is_parallel
         if is_queued := batches or self._running:
             self._overlapped_at_s = time_s
             if not (self.is_replaying or self._is_parallel) and self.has_backlog():
@@ -232,19 +233,18 @@ class ServingCore(Generic[R]):
         if is_queued:
             if is_heavy:
                 slack_fraction = OVERLOAD_SLACK_FRACTION if is_overloaded else SLACK_FRACTION
-            if self._is_parallel and not self._is_overloaded:
-                slack_fraction += _ONSET_SLACK_FRACTION
+            slack_fraction += worker_fraction
             if has_priorities and (higher_s := priorities.get_higher_timeout(priority)) < math.inf:
                 if priority > priorities.overloaded_from:
                     return self._refuse_rows("overload", row_count, work_s, time_s)
                 has_higher = True
-                if batches or len(self._running) == self.latency.worker_count:  # it has to wait
-                    reserve_s = self._compute_reserve(priority, finish_s - time_s, due_s - time_s)
-                    behind_s = higher_s - _OVERTAKING_FRACTION * (deadline_s - arrival_s)
-                    reserve_s = max(0.0, reserve_s - max(0.0, behind_s))
+                timeout_s = deadline_s - arrival_s
+                reserve_s = self._compute_reserve(
+                    priority, finish_s - time_s, due_s - time_s, timeout_s, higher_s
+                )
         # The latest end that leaves `slack_fraction` of the wait as slack.
         latest_s = (due_s + slack_fraction * (arrival_s + work_s)) / (1 + slack_fraction)
-        slack_s = reserve_s
+        slack_s = reserve_s + worker_fraction * (finish_s - time_s - work_s)
         if reserve_s and is_heavy:  # light routes must still find room before heavy ones
             slack_s += SLACK_FRACTION * (finish_s - arrival_s)
         if batches and not (self.is_replaying or self.has_backlog()):
@@ -273,7 +273,9 @@ class ServingCore(Generic[R]):
                 orders = (False,) * (has_timeout or is_blocked)
             cameras = self.stable_cameras if self.reserves_second_pass else ()
             has_overtaken = any(
-                plan.try_overtake(entry, start_s, cameras, reserve_s, is_by_priority, latest_s)
+                plan.try_overtake(
+                    entry, start_s, cameras, reserve_s, is_by_priority, latest_s, worker_fraction
+                )
                 for is_by_priority in orders
             )
         if not (fits or has_overtaken):
@@ -552,7 +554,9 @@ class ServingCore(Generic[R]):
             if plan.compute_slack(now_s) >= 0:
                 return True
         elif self._may_wait and budget.may_reserve and self.utilization > 1:
-            reserve_s = self._compute_reserve(DEFAULT_PRIORITY, self._deadline_s, self._deadline_s)
+            wait_s = self._deadline_s
+            higher_s = self._priorities.get_higher_timeout(DEFAULT_PRIORITY)
+            reserve_s = self._compute_reserve(DEFAULT_PRIORITY, wait_s, wait_s, wait_s, higher_s)
             for duration_s in (self._deadline_s, self._deadline_s / 3):
                 plan.withheld_until_s = now_s + duration_s
                 if plan.compute_slack(now_s) >= reserve_s:
@@ -584,16 +588,26 @@ class ServingCore(Generic[R]):
         self._plan.limit_duration(max(duration_s, duration_min_s))
         self._waiting_row_count_max = 0
 
-    def _compute_reserve(self, priority: int, wait_s: float, wait_max_s: float) -> float:
-        """Return the slack that a request must leave for those that may overtake it."""
-        window_s, latency = max(0.0, min(2 * wait_s, wait_max_s)), self.latency
+    def _compute_reserve(
+        self, priority: int, wait_s: float, wait_max_s: float, timeout_s: float, higher_s: float
+    ) -> float:
+        """Return the slack that a request must leave for higher priorities to overtake it.
+
+        `higher_s` is their shortest timeout.
+        """
+        latency, batch_count = self.latency, len(self._plan.batches)
+        # If even one row would block them, the last free worker is theirs too, at any cost.
+        is_blocking = self._is_parallel and latency.row_s > _BLOCKING_FRACTION * higher_s
+        if not batch_count and len(self._running) + is_blocking < latency.worker_count:
+            return 0.0
         count, mean_s, burst_s = self._priorities.predict_higher_work(
-            priority, window_s, latency.row_s
+            priority, max(0.0, min(2 * wait_s, wait_max_s)), latency.row_s
         )
-        burst_s += min(count, len(self._plan.batches) + 1) * latency.overhead_s
-        burst_max_s = _BURST_FRACTION_MAX * wait_max_s
-        mean_s *= _HIGHER_WORK_FACTOR / latency.worker_count
-        return mean_s + min(burst_s / latency.worker_count, burst_max_s)
+        burst_s += min(count, batch_count + 1) * latency.overhead_s
+        if not is_blocking:
+            burst_s = min(burst_s, _BURST_FRACTION_MAX * wait_max_s * latency.worker_count)
+        reserve_s = (_HIGHER_WORK_FACTOR * mean_s + burst_s) / latency.worker_count
+        return max(0.0, reserve_s - max(0.0, higher_s - _OVERTAKING_FRACTION * timeout_s))
 
     def _record_stall(self, start_s: float, now_s: float, is_queued: bool = False) -> None:
         if now_s - start_s > self.host.stall_min_s:

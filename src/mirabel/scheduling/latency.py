@@ -13,6 +13,7 @@ from collections.abc import Callable
 _CALIBRATION_REPEAT_COUNT = 3
 _CALIBRATION_BATCH_S = 0.015  # batch sizes grow until one takes this long
 _SAMPLE_COUNT = 5
+_WORKER_GAIN, _WORKER_SLOWDOWN_MAX = 0.15, 2.5  # the second is relative to the median
 
 
 class LatencyModel:
@@ -21,6 +22,7 @@ class LatencyModel:
         self.overhead_s = self.calibrated_overhead_s = overhead_s
         self.row_s = self.calibrated_row_s = row_s
         self._slowdowns = deque([1.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
+        self._mean_slowdown = 1.0  # only with several workers
         self.decode_slowdown, self._decode_slowdowns = 1.0, self._slowdowns.copy()
 
     def predict_work(self, row_count: float, decode_s: float = 0.0) -> float:
@@ -62,6 +64,12 @@ class LatencyModel:
         weight = _SAMPLE_COUNT // 2 + 1 if duration_s > deadline_s else 1
         self._slowdowns.extend([duration_s / calibrated_s] * weight)
         slowdown = sorted(self._slowdowns)[_SAMPLE_COUNT // 2]
+        if self.worker_count > 1:
+            # The worker that shares its core with the event loop is slower, and a median omits it.
+            sample = min(self._slowdowns[-1], _WORKER_SLOWDOWN_MAX * slowdown)
+            self._mean_slowdown += _WORKER_GAIN * (sample - self._mean_slowdown)
+            self._mean_slowdown = min(self._mean_slowdown, _WORKER_SLOWDOWN_MAX * slowdown)
+            slowdown = max(slowdown, self._mean_slowdown)
         self.overhead_s = self.calibrated_overhead_s * slowdown + wake_s
         self.row_s = self.calibrated_row_s * slowdown
 

@@ -113,13 +113,14 @@ class Plan(Generic[R]):
         reserve_s: float,
         is_by_priority: bool = False,
         latest_s: float = math.inf,
+        slack_fraction: float = 0.0,
     ) -> bool:
         """Divide the queue again with `new`, earliest due time first, if all stay on time.
 
         With `is_by_priority`, due times order only the entries of one priority.
-        `new` must end by `latest_s`, and the last entry must keep `reserve_s` of slack, for
-        priorities above that of `new`. A second pass is reserved for `cameras`. A reservation
-        follows `new` and the entries that preceded it.
+        `new` must end by `latest_s`, and those after it must keep `slack_fraction` of their wait as
+        slack. The last entry must keep `reserve_s`, for priorities above that of `new`. A second
+        pass is reserved for `cameras`. A reservation follows `new` and the entries before it.
         """
         previous = self.batches.copy()
         queue = [entry for batch in previous for entry in batch.entries]
@@ -139,11 +140,14 @@ class Plan(Generic[R]):
                     break
                 preceding.update(map(id, reservation.entries))
         self.batches.clear()
+        is_overtaken = False
         for (_, due_s), entry in items:
             pass_s = self.predict_second_pass(entry.camera, cameras) if cameras else 0.0
             work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
             batch, finish_s = self.find_batch(entry.row_count, start_s, work_s, pass_s)
             slack_s = reserve_s if entry is items[-1][1] else 0.0
+            slack_s += is_overtaken * slack_fraction * (finish_s - start_s - work_s)
+            is_overtaken |= entry is new
             if finish_s + slack_s > due_s or (entry is new and finish_s > latest_s):
                 self.batches[:] = previous
                 return False
