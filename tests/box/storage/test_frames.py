@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from mirabel.box.storage import frame_queue
+from mirabel.box.storage.frame_segments import Segment
 from mirabel.box.storage.frames import FrameSettings, FrameStore, remove_frames
 from mirabel.box.storage.hash_index import HashIndex
 from mirabel.box.storage.label_tokens import hash_token
@@ -499,3 +500,24 @@ def test_failed_search_deletes_no_frame(tmp_path, monkeypatch, failing_call):
     queue = open_queue(tmp_path, 2)
     assert queue.submit(search_failing_disk).result() == [None]  # its label is `dropped`
     assert queue.submit(lambda store: list_kept_numbers(store, 2)).result() == [0, 1]
+
+
+@pytest.mark.parametrize("failing_index", range(6))
+def test_frames_of_shared_appends_are_stored_once_after_a_failure(
+    tmp_path, monkeypatch, failing_index
+):
+    def append_or_fail(segment, records, data):
+        sizes.append(len(records))
+        if len(sizes) == failing_index + 1:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return append_records(segment, records, data)
+
+    sizes, append_records = [], Segment.append_records
+    monkeypatch.setattr(Segment, "append_records", append_or_fail)
+    monkeypatch.setattr("mirabel.box.storage.frames._GROUP_BYTES_MAX", 10 * (ROW_BYTES + 264))
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
+    queue.add_requests([create_request(number) for number in range(100)])
+    queue.submit(lambda store: None).result()
+    assert queue.submit(lambda store: list_kept_numbers(store, 100)).result() == list(range(100))
+    assert queue.get_store().stored_count == sum(sizes) - sizes[failing_index] == 100
+    assert max(sizes) == 10

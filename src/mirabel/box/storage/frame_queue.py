@@ -19,6 +19,7 @@ T = TypeVar("T")
 # While the disk is slow or failing, what exceeds either limit is not stored.
 _QUEUED_BYTES_MAX = 32 << 20
 _QUEUED_COUNT_MAX = 100_000
+_WRITE_COUNT_MAX = 64  # of the requests in one call of the store
 _SYNC_INTERVAL_S = 1.0
 _DELETION_INTERVAL_MIN_S = 0.1  # a draining server asks more often, and must find the queue idle
 # After the disk has been full for this long the oldest frames go, since they may be what fills it.
@@ -111,19 +112,35 @@ class FrameQueue:
             self._done_count += 1
 
     def _write_items(self, store: FrameStore) -> None:
-        for _ in range(len(self._items)):
+        remaining_count = len(self._items)
+        while remaining_count:
             try:
                 if isinstance(item := self._items[0], AnsweredRequest):
-                    store.add_requests([item])
-                    self._removed_bytes += len(item.inputs)
+                    remaining_count -= self._write_requests(store, remaining_count)
                 else:
                     store.mark_labelled(item)
+                    self._items.popleft()
+                    self._eviction_at_s, remaining_count = None, remaining_count - 1
             except OSError as error:
                 if error.errno in NO_SPACE_ERRORS:
                     self._evict_after_timeout(store)
                 raise
-            self._items.popleft()
-            self._eviction_at_s = None
+
+    def _write_requests(self, store: FrameStore, count_max: int) -> int:
+        """Write the requests that precede the first marks, and return their number."""
+        requests, earlier_count = [], store.stored_count + store.skipped_count
+        for index in range(min(count_max, _WRITE_COUNT_MAX)):  # the loop appends meanwhile
+            if not isinstance(item := self._items[index], AnsweredRequest):
+                break
+            requests.append(item)
+        try:
+            store.add_requests(requests)
+        finally:
+            for request in requests[: store.stored_count + store.skipped_count - earlier_count]:
+                self._items.popleft()
+                self._removed_bytes += len(request.inputs)
+                self._eviction_at_s = None
+        return len(requests)
 
     def _sync_store(self, store: FrameStore) -> None:
         if self._is_draining or time.monotonic() - self._synced_at_s >= _SYNC_INTERVAL_S:

@@ -32,6 +32,7 @@ SET_CLOCK_MIN_S = 978_307_200.0  # the year 2001; a clock that was never set sta
 _WIDE_ANSWER_BYTES_MAX = 16 << 20  # bounds the read of a damaged record
 _HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the first record
 _RECORD, _FORMAT_1_RECORD = struct.Struct("<QBbHqqqIQ"), struct.Struct("<QBbHqqqI")
+RECORD_BYTES = _RECORD.size
 _FORMATS = {INDEX_SUFFIX: (4, _RECORD), FORMAT_1_INDEX_SUFFIX: (1, _FORMAT_1_RECORD)}
 
 
@@ -65,18 +66,19 @@ class Segment:
     needs_sync: bool = False
     has_failed_sync: bool = False
     unsynced_records: bytearray = field(default_factory=bytearray)  # a copy of the index's end
+    data_path: Path = field(init=False)
+    started_at_uptime_s: float = field(init=False)
+    _version: int = field(init=False)  # of the format
+    _layout: struct.Struct = field(init=False)  # of a record
 
-    @property
-    def data_path(self) -> Path:
-        return self.index_path.with_suffix(DATA_SUFFIX)
+    def __post_init__(self) -> None:
+        self.data_path = self.index_path.with_suffix(DATA_SUFFIX)
+        self.started_at_uptime_s = int(self.index_path.stem) / 1000
+        self._version, self._layout = _FORMATS[self.index_path.suffix]
 
     @property
     def record_count(self) -> int:
         return len(self.hashes) // 2
-
-    @property
-    def started_at_uptime_s(self) -> float:
-        return int(self.index_path.stem) / 1000
 
     @property
     def uses_wall_clock(self) -> bool:
@@ -88,7 +90,7 @@ class Segment:
 
     def is_appendable(self) -> bool:
         """Return False for format 1, and if a file was deleted or truncated."""
-        if not self.is_loaded or self.index_path.suffix != INDEX_SUFFIX:
+        if not self.is_loaded or self._layout is not _RECORD:
             return False
         try:
             return not self.record_count or (
@@ -114,8 +116,8 @@ class Segment:
         return len(data) + len(index)
 
     def write_header(self) -> None:
-        self.needs_sync, (version, _) = True, _FORMATS[self.index_path.suffix]
-        _write_at(self.index_path, 0, _HEADER.pack(version, self.started_at_s))
+        self.needs_sync = True
+        _write_at(self.index_path, 0, _HEADER.pack(self._version, self.started_at_s))
 
     def sync_files(self) -> None:
         """After a failure this writes the records again, since Linux has dropped them."""
@@ -132,7 +134,7 @@ class Segment:
 
     def read_records(self, hash_positions: Iterable[int]) -> Iterable[Record]:
         """Yield, newest first, the records at `hash_positions` of `hashes` that the file has."""
-        layout = _FORMATS[self.index_path.suffix][1]
+        layout = self._layout
         with contextlib.suppress(FileNotFoundError), self.index_path.open("rb", 0) as file:
             for index in sorted({position // 2 for position in hash_positions}, reverse=True):
                 content = os.pread(file.fileno(), layout.size, self._get_record_offset(index))
@@ -160,7 +162,7 @@ class Segment:
 
         `duration_max_s` is the longest time between a segment's first and last records.
         """
-        expected_version, layout = _FORMATS[self.index_path.suffix]
+        expected_version, layout = self._version, self._layout
         self.is_loaded, status = False, self.index_path.stat()
         self.started_at_s = status.st_mtime - duration_max_s
         record_count = max(status.st_size - _HEADER.size, 0) // layout.size
@@ -186,10 +188,14 @@ class Segment:
         self.index_path.unlink(missing_ok=True)
 
     def _get_record_offset(self, record_index: int) -> int:
-        return _HEADER.size + record_index * _FORMATS[self.index_path.suffix][1].size
+        return _HEADER.size + record_index * self._layout.size
 
 
 def _write_at(path: Path, offset: int, content: bytes | bytearray) -> None:
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-        file.seek(offset)
-        file.write(content)
+    descriptor, byte_count = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), 0
+    view = memoryview(content)
+    try:  # a file object would make three more system calls
+        while byte_count < len(content):
+            byte_count += os.pwrite(descriptor, view[byte_count:], offset + byte_count)
+    finally:
+        os.close(descriptor)

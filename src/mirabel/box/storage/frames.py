@@ -18,6 +18,7 @@ import shutil
 import time
 import zlib
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -27,6 +28,7 @@ import numpy as np
 from mirabel.box.storage.frame_segments import (
     FORMAT_1_INDEX_SUFFIX,
     INDEX_SUFFIX,
+    RECORD_BYTES,
     RECORD_CHARGE_BYTES,
     SET_CLOCK_MIN_S,
     Record,
@@ -44,6 +46,7 @@ NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 _SEGMENT_COUNT = 16
 _BOOT_SEGMENT_COUNT_MAX = 128  # from this many segments on, a boot may continue the newest
+_GROUP_BYTES_MAX = 64 << 10  # of requests that share an append
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
 _RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a failure may be slow
@@ -78,6 +81,19 @@ class StoredAnswer(NamedTuple):
     @property
     def row_count(self) -> int:
         return self.record.row_count
+
+
+@dataclass(slots=True)
+class _Group:
+    """The requests of one append."""
+
+    requests: list[tuple[AnsweredRequest, int, int, list[bytes]]]  # with the hashes and answers
+    skipped_count: int = 0
+    data_bytes: int = 0
+    record_count: int = 0
+
+    def count_bytes(self, record_bytes: int) -> int:
+        return self.data_bytes + record_bytes * self.record_count
 
 
 def remove_frames(data_dir: Path) -> None:
@@ -141,21 +157,31 @@ class FrameStore:
         return not all(segment.is_loaded for segment in self._segments.copy())
 
     def add_requests(self, requests: Iterable[AnsweredRequest]) -> None:
+        """Small requests share an append. After an error, only the first ones have been counted."""
         settings, now_s = self._settings, self._read_uptime()
         rate = settings.write_bytes_per_s_max
         refilled_bytes = self._allowed_bytes + rate * (now_s - self._allowed_at_s)
         self._allowed_bytes, self._allowed_at_s = min(refilled_bytes, _BURST_S * rate), now_s
+        group = _Group([])
+        group_bytes_max = min(_GROUP_BYTES_MAX, settings.bytes_max // _SEGMENT_COUNT**2)
         for request in requests:
             id_hash, token_hash = hash_id(request.id), hash_token(request.token)
+            if group.count_bytes(RECORD_CHARGE_BYTES) + len(request.inputs) > group_bytes_max:
+                self._append_group(group)
+                group = _Group([])
             # Sampling by a unique id keeps all of a frame's requests, or none.
             sample_hash = id_hash if request.has_unique_id else token_hash
-            is_kept = sample_hash < settings.sample_fraction * 2**64 and (
-                len(request.inputs) <= min(self._allowed_bytes, settings.bytes_max // 2)
-            )
-            if is_kept:
-                self._append_request(request, id_hash, token_hash)
-            self.stored_count += is_kept
-            self.skipped_count += not is_kept
+            allowed_bytes = self._allowed_bytes - group.count_bytes(RECORD_BYTES)
+            if sample_hash < settings.sample_fraction * 2**64 and (
+                len(request.inputs) <= min(allowed_bytes, settings.bytes_max // 2)
+            ):
+                parts = [pack_labels(request.get_answers(index)) for index in request.task_indices]
+                group.requests.append((request, id_hash, token_hash, parts))
+                group.data_bytes += len(request.inputs) + sum(map(len, parts))
+                group.record_count += len(parts)
+            else:
+                group.skipped_count += 1
+        self._append_group(group)
 
     def find_answers(self, hashes: Sequence[int]) -> dict[int, list[StoredAnswer] | None]:
         """Return, newest first, the answers for each `hash_token` or `hash_id` that has any.
@@ -339,18 +365,25 @@ class FrameStore:
         self._needs_directory_sync = True
         return self._segments[-1]
 
-    def _append_request(self, request: AnsweredRequest, id_hash: int, token_hash: int) -> None:
-        data, row_count = bytearray(request.inputs), request.row_count
-        parts = [pack_labels(request.get_answers(index)) for index in request.task_indices]
-        self._free_space(len(data) + sum(len(part) + RECORD_CHARGE_BYTES for part in parts))
-        segment, records, inputs_checksum = self._get_open_segment(), [], zlib.crc32(data)
-        for task_index, answers in zip(request.task_indices, parts, strict=True):
-            offsets = (segment.data_bytes, segment.data_bytes + len(data))
-            fields = (id_hash, task_index, request.variant, row_count, request.version, *offsets)
-            checksum = Record(*fields, 0, token_hash).compute_checksum(inputs_checksum, answers)
-            records.append(Record(*fields, checksum, token_hash))
-            data += answers
-        self._append_records(segment, records, data)
+    def _append_group(self, group: _Group) -> None:
+        if group.requests:
+            self._free_space(group.count_bytes(RECORD_CHARGE_BYTES))
+            segment, records, data = self._get_open_segment(), [], bytearray()
+            for request, id_hash, token_hash, parts in group.requests:
+                inputs_offset = segment.data_bytes + len(data)
+                inputs_checksum = zlib.crc32(request.inputs)
+                data += request.inputs
+                provenance = (request.variant, request.row_count, request.version)
+                for task_index, answers in zip(request.task_indices, parts, strict=True):
+                    offsets = (inputs_offset, segment.data_bytes + len(data))
+                    fields = (id_hash, task_index, *provenance, *offsets)
+                    unchecked = Record(*fields, 0, token_hash)
+                    checksum = unchecked.compute_checksum(inputs_checksum, answers)
+                    records.append(Record(*fields, checksum, token_hash))
+                    data += answers
+            self._append_records(segment, records, data)
+        self.stored_count += len(group.requests)
+        self.skipped_count += group.skipped_count
 
     def _append_records(
         self, segment: Segment, records: list[Record], data: bytes | bytearray
