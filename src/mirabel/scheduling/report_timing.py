@@ -20,6 +20,7 @@ CHANGE_FRACTION = 0.25
 # reports to a burst of this size, and then to one per two steady intervals.
 CHANGE_REPORT_COUNT_MAX = 4
 FLUSH_LABEL_COUNT = 16
+IDLE_INTERVAL_COUNT = 3  # between flushes; the server wakes the agent for labels that may alarm
 STANDBY_DELAY_FACTOR = 2
 
 
@@ -32,9 +33,15 @@ def get_report_interval_s(round_period_s: float) -> float:
     return scale_to_period(round_period_s, 1 / 12, 0.4, 10.0)
 
 
-def is_flush_due(round_period_s: float, label_count: int, elapsed_s: float) -> bool:
-    """Return whether a tick passes `label_count` waiting labels to the trainer."""
-    return label_count >= FLUSH_LABEL_COUNT or elapsed_s > get_report_interval_s(round_period_s)
+def is_flush_due(
+    round_period_s: float, label_count: int, elapsed_s: float, is_idle: bool = False
+) -> bool:
+    """Return whether a tick passes `label_count` waiting labels to the trainer.
+
+    `is_idle` means that the box has no drift, and skips this round.
+    """
+    interval_s = get_report_interval_s(round_period_s) * (IDLE_INTERVAL_COUNT if is_idle else 1)
+    return label_count >= FLUSH_LABEL_COUNT or elapsed_s > interval_s
 
 
 class PollPlanner:

@@ -79,6 +79,7 @@ class Agent:
         self._flush_time_s = 0.0
         self._tick_interval_s = get_tick_interval_s(config.fleet.round_period_s)
         self._is_job_due = False  # it waits for the reply to a report, or for the next tick
+        self._has_idle_job = False  # the last one sent
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
         self._usage_signal, self._directive_signal = Signal(), Signal()
@@ -113,9 +114,9 @@ class Agent:
 
     def _run_tick(self) -> None:
         context, now_s = self._context, time.monotonic()
-        was_job_due, period_s = self._is_job_due, context.config.fleet.round_period_s
+        was_job_due = self._is_job_due
         self._drift.observe_cameras(now_s)
-        if is_flush_due(period_s, self._count_new_labels(), now_s - self._flush_time_s):
+        if self._is_flush_due(now_s):
             self._observe_labels()
         else:
             self._review_choice(time.monotonic())
@@ -130,8 +131,14 @@ class Agent:
         if context.budget.get_unsaved_usage():
             self._usage_signal.notify()
 
-    def _count_new_labels(self) -> int:
-        return sum(self._context.shared_state.labelled) - self._observed_label_count
+    def _is_flush_due(self, now_s: float) -> bool:
+        label_count = sum(self._context.shared_state.labelled) - self._observed_label_count
+        period_s, elapsed_s = self._context.config.fleet.round_period_s, now_s - self._flush_time_s
+        return is_flush_due(period_s, label_count, elapsed_s, self._is_idle())
+
+    def _is_idle(self) -> bool:
+        """Return whether the trainer has nothing to do, and a new job would not change that."""
+        return self._has_idle_job and self._machine.skips_round() and not self._selector.has_drift
 
     def _report_error_rise(self) -> None:
         """The server has labels that probably raise an alarm, which must not wait for a tick."""
@@ -169,6 +176,8 @@ class Agent:
     def _send_job(self) -> None:
         self._is_job_due = False
         self._channel.send_job(job := self._machine.get_job())
+        has_work = job is None or job.stop_time_s or job.trial or job.turn
+        self._has_idle_job = not (has_work or self._selector.has_drift)
         if not self._labels.is_flushing:
             self._reviewer.review_labels(job, time.monotonic())
         self._count_traffic()
@@ -232,7 +241,10 @@ class Agent:
             is_early = machine.is_early() and not directive.frozen
             self._installer.defer_unchanged_model(directive.remaining_s if is_early else 0.0)
         self._installer.review_plan()
-        if is_routine and time.monotonic() < self._flush_time_s + self._tick_interval_s / 2:
+        if is_routine and self._is_idle() and not self._is_job_due:
+            self._uploader.observe_labels()
+            self._count_traffic()
+        elif is_routine and time.monotonic() < self._flush_time_s + self._tick_interval_s / 2:
             self._send_job()
         else:
             self._flush_state()

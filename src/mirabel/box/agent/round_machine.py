@@ -386,6 +386,9 @@ class RoundMachine:
         has_labels = log_end_position > self.used_labels.position or self._get_turn() is not None
         return has_labels and not self._models.is_on_canary
 
+    def skips_round(self) -> bool:
+        return self._find_skip_reason() is not None
+
     def _find_skip_reason(self) -> str | None:
         """Return why the box neither trains, announces nor uploads in this round, or `None`."""
         if not self.invitation.is_invited:
