@@ -105,6 +105,7 @@ class Node:
         self._shortening: tuple[int, float] = (0, 0.0)  # a round, and how far its end has moved
         self.replica.view.on_new_head = self._continue_early_rounds
         self.replica.uploads.should_presum = self._should_presum
+        self.replica.sync.may_hold_uploads = self._may_hold_uploads
         self._accepting_ids: set[str] = set()  # the replicas that were last seen to take uploads
         self._failed_at = -math.inf
         self.command_leases = CommandLeases(self.secret, self.access)
@@ -256,6 +257,10 @@ class Node:
         is_flooded = is_overdue or now < self._flooded_at + FLOOD_LINGER_S
         is_large = entry.size >= FLOOD_UPDATE_BYTES_MIN
         return self._flood_closer_id if is_flooded and is_large else None
+
+    def _may_hold_uploads(self, peer_id: str) -> bool:
+        heartbeat = self.peers.states[peer_id].heartbeat
+        return heartbeat is None or heartbeat.uploads.held_count > 0
 
     def _should_presum(self, entry: UploadEntry) -> bool:
         """In a burst at the round's end, only the closer spends its time on the running sums."""

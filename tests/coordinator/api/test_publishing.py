@@ -416,8 +416,8 @@ async def test_gate_data_takes_effect_although_each_transfer_outlasts_a_round(
     write_dataset(tmp_path / "gate.npz", model.spec, data)
     replicate_blobs, dataset_keys = Archive.replicate_blobs, []
 
-    async def replicate_slowly(archive, contents):
-        await replicate_blobs(archive, contents)
+    async def replicate_slowly(archive, contents, *deltas):
+        await replicate_blobs(archive, contents, *deltas)
         if keys := [key for key in contents if key.kind == "dataset"]:
             dataset_keys.extend(keys)
             await replica.end_round(min(key.round for key in contents))
@@ -436,8 +436,8 @@ async def test_rollback_takes_effect_although_each_transfer_outlasts_a_round(rep
     await commit_updates(replica, {"box-a": create_random_update(replica.model, 0)})
     replicate_blobs, round_numbers = Archive.replicate_blobs, iter(range(2, 100))
 
-    async def replicate_slowly(archive, contents):
-        await replicate_blobs(archive, contents)
+    async def replicate_slowly(archive, contents, *deltas):
+        await replicate_blobs(archive, contents, *deltas)
         if any(key.kind == "model" for key in contents):
             await replica.end_round(next(round_numbers))
 

@@ -76,7 +76,7 @@ PLANTED_BUGS = {
     "commit_with_one_copy": (
         Archive,
         "replicate_blobs",
-        "self._replicas.write_majority(StoreBlob(key), content, linger_s=STORE_LINGER_S)",
+        "self._replicas.write_majority(requests[key], content, linger_s=STORE_LINGER_S)",
         "self._replicas.call(self._replicas.own_id, StoreBlob(key), content)",
     ),
     "stale_leader_overwrites": (

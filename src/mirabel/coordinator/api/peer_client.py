@@ -49,6 +49,7 @@ BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its byt
 FRAME_BYTES_MAX = 1 << 30
 OFFSET_QUERY_BYTES_MIN = 4 << 20  # asking for the offset costs a round trip
 RESUMED_BYTES_MIN = 512 << 10
+DELTA_BYTES_MAX = 512 << 10  # the transfer of a delta does not resume
 
 # Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
 HEARTBEAT_TIMEOUT_S = 1.5
@@ -149,6 +150,15 @@ class PeerClient:
                 return await self._send_upload(replica_id, request, payload), b""
             if isinstance(request, ReadBlob | ReadUpload):
                 return await self._read_content(replica_id, request, restart_timeout)
+            if isinstance(request, StoreBlob) and request.delta is not None:
+                if (
+                    len(payload) >= RESUMED_BYTES_MIN
+                    and len(request.delta.content) < DELTA_BYTES_MAX
+                ):
+                    # A peer that is behind, or of an older release, refuses it and gets the bytes.
+                    with contextlib.suppress(RefusalError):
+                        return await self._post_frame(replica_id, CALL_PATH, request, b"", Reply)
+                request = replace(request, delta=None)
             if isinstance(request, StoreBlob) and len(payload) >= RESUMED_BYTES_MIN:
                 return await self._store_content(replica_id, request, payload, restart_timeout)
             return await self._post_frame(

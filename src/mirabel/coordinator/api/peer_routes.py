@@ -26,12 +26,21 @@ from mirabel.coordinator.api.peer_client import (
 from mirabel.coordinator.api.replies import RequestError, parse_parameter
 from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol.messages import Request, StoreBlob, StoreUpload, UploadEntry
+from mirabel.coordinator.protocol.messages import (
+    ModelDelta,
+    Request,
+    StoreBlob,
+    StoreUpload,
+    UnavailableError,
+    UploadEntry,
+)
 from mirabel.coordinator.replication.heartbeat import Heartbeat
 from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.coordinator.storage.spool import CompleteFile, UploadSpool, open_descriptor
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.coordinator.transport.transfers import send_frame
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.model.model import InvalidModelError
 from mirabel.security.credentials import verify_authorization
 
 VERIFICATION_THREAD_COUNT = 2
@@ -56,6 +65,8 @@ class PeerRoutes:
             message, payload = await self._read_resumable_frame(request, digest)
         else:
             message, payload = await self._read_frame(request, Request)
+        if isinstance(message, StoreBlob) and message.delta is not None:
+            payload = await self._rebuild_model(message.delta)
         if isinstance(message, StoreUpload | StoreBlob):
             digest = (
                 message.entry.digest if isinstance(message, StoreUpload) else message.key.digest
@@ -71,6 +82,20 @@ class PeerRoutes:
             if await asyncio.to_thread(compute_digest, view[:offset]) == prefix_digest:
                 reply, content = replace(reply, offset=offset), view[offset:]
         return await send_frame(request, encode_frame_header(reply), content)
+
+    async def _rebuild_model(self, delta: ModelDelta) -> bytes:
+        """The caller checks the digest, which differs if this replica has another head."""
+        replica = self._node.replica
+        head = replica.view.get_head()
+        parent = head.current.models.get(delta.parent)
+        if parent is None or parent.model not in replica.blobs:
+            raise UnavailableError(f"this replica lacks variant {delta.parent} of the base version")
+        model = self._node.aggregator.get_model(*await replica.read_architecture(head))
+        content = await replica.archive.read_blob(parent.model)
+        try:
+            return await asyncio.to_thread(apply_delta, model, content, delta.content)
+        except InvalidModelError as error:
+            raise RequestError(400, "invalid_delta", str(error)) from None
 
     async def _post_blob_offset(self, request: web.Request) -> web.Response:
         digest, _ = await self._read_frame(request, str)

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 import msgspec
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.protocol.messages import ReadBlob, StoreBlob, UnavailableError
+from mirabel.coordinator.protocol.messages import ModelDelta, ReadBlob, StoreBlob, UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.coordinator.storage.blobs import BlobKey, BlobKind, BlobStore
@@ -32,6 +32,7 @@ class NewBlobs:
         self._round = round_number
         self._retention_round = max(round_number, retention_round)
         self.contents: dict[BlobKey, bytes] = {}
+        self.deltas: dict[BlobKey, ModelDelta] = {}  # of some models in `contents`
 
     def add_blob(self, kind: BlobKind, content: bytes, round_number: int | None = None) -> BlobKey:
         default_round = self._retention_round if kind in ("dataset", "base") else self._round
@@ -91,11 +92,14 @@ class Archive:
     async def read_manifest(self, key: BlobKey) -> Manifest:
         return msgspec.json.decode(await self.read_uncached_blob(key), type=Manifest)
 
-    async def replicate_blobs(self, contents: Mapping[BlobKey, bytes]) -> None:
+    async def replicate_blobs(
+        self, contents: Mapping[BlobKey, bytes], deltas: Mapping[BlobKey, ModelDelta] | None = None
+    ) -> None:
         """Return once every blob is durable on a majority."""
+        requests = {key: StoreBlob(key, delta=(deltas or {}).get(key)) for key in contents}
         results = await asyncio.gather(
             *(
-                self._replicas.write_majority(StoreBlob(key), content, linger_s=STORE_LINGER_S)
+                self._replicas.write_majority(requests[key], content, linger_s=STORE_LINGER_S)
                 for key, content in contents.items()
             ),
             return_exceptions=True,

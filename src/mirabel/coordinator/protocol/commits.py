@@ -83,7 +83,9 @@ class Committer:
         catalog = await self.history.compact_catalog(catalog, blobs, self.get_unix_time())
         catalog = replace(catalog, format=NEWEST_FORMAT, manifests=(*catalog.manifests, *keys))
         catalog_key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
-        replication = asyncio.create_task(self.archive.replicate_blobs(blobs.contents))
+        replication = asyncio.create_task(
+            self.archive.replicate_blobs(blobs.contents, blobs.deltas)
+        )
         replication.add_done_callback(lambda _: replication.cancelled() or replication.exception())
         try:
             guard = await read_guard() if read_guard else None

@@ -43,9 +43,17 @@ class ListUploads(Message, frozen=True, tag=True):
     start_index: NonNegativeInt = 0  # in the order of their arrival
 
 
-class StoreBlob(Message, frozen=True, tag=True):
+class ModelDelta(Message, frozen=True, array_like=True):
+    """It rebuilds a model from one of the current version."""
+
+    parent: NonNegativeInt  # a variant
+    content: bytes
+
+
+class StoreBlob(Message, frozen=True, tag=True, omit_defaults=True):
     key: BlobKey
     offset: NonNegativeInt = 0  # of the payload; the receiver has the rest from a cut transfer
+    delta: ModelDelta | None = None  # `Peers` may send this in place of the payload
 
 
 class ReadBlob(Message, frozen=True, tag=True):

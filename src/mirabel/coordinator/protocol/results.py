@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import create_version, describe_commit
+from mirabel.coordinator.protocol.messages import ModelDelta
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion, VersionDetails
 from mirabel.learning.aggregation.closing import RoundResult
 from mirabel.learning.aggregation.weighting import average_task_weights
@@ -74,4 +75,6 @@ def _add_models(
             delta_base_digest=base.models[parent].model.digest if delta_bytes else None,
             base=base.models[parent].base,
         )
+        if delta_bytes:
+            blobs.deltas[models[variant].model] = ModelDelta(parent, delta_bytes)
     return models

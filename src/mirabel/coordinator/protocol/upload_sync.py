@@ -47,6 +47,7 @@ class UploadSync:
         self._uploads = uploads
         self._replicas = replicas
         self._view = view
+        self.may_hold_uploads: Callable[[str], bool] = lambda _: True  # by a peer's id
 
     async def forward_upload(self, entry: UploadEntry, payload: Bytes) -> None:
         """Once `uploads` has taken it, return when a majority holds an update of this box.
@@ -131,7 +132,7 @@ class UploadSync:
         listings: deque[list[UploadEntry]] = deque()
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            if not self._replicas.is_responsive(peer_id):
+            if not (self._replicas.is_responsive(peer_id) and self.may_hold_uploads(peer_id)):
                 continue
             if len(listings) >= FETCH_DELAY_POLL_COUNT:
                 entries, own_id = listings.popleft(), self._replicas.own_id
