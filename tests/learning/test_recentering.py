@@ -139,3 +139,19 @@ def test_a_restart_discards_the_steps_from_before_the_drift():
     trajectory.restart({})
     assert trajectory.step_count == 0
     assert not trajectory.compute_delta(lambda _: None).any()
+
+
+@pytest.mark.parametrize("earlier_label_count", [4, 24])
+def test_first_steps_of_a_drift_count_after_right_answers_of_another_task(earlier_label_count):
+    learner = VariantLearner(MODEL, get_policy("dpp"), ComputeCosts(), 0)
+    learner.start_round(WEIGHTS, 1, 0)
+    earlier = serve_examples(MODEL, WEIGHTS, create_data(earlier_label_count, 0), 0)
+    learner.add_examples(replace(earlier, is_wrong=np.zeros(len(earlier), bool)), 0.0)
+    learner.set_focus(TrainingFocus((0, 20, 0), (-np.inf, 1.0, -np.inf)))
+    drifted = serve_examples(MODEL, WEIGHTS, create_data(16, 1, distribution=1), 1)
+    learner.add_examples(replace(drifted, is_wrong=np.ones(16, bool)), 2.0)
+    for _ in range(5):
+        learner.run_step(learner.plan_step(3.0))
+    record, delta = decode_update(MODEL, learner.build_update())
+    assert not any(record.wrong_counts)  # the drift's labels wait for their remaining epochs
+    assert delta.any()

@@ -416,6 +416,8 @@ class LocalLearner:
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
         is_correct = self._policy.aggregation.weighting == "errors" and not any(wrong_counts)
         is_correct &= not state.is_pooled
+        if is_correct and label_count < len(self.labels):  # the steps also drew the newer labels
+            is_correct = not any(self.labels.count_by_task(len(self.labels), is_trained=True)[1])
         is_zero = (is_correct or step_count == 0) and state.estimate is None
         parameters = np.zeros(0, np.float32) if is_zero else state.trajectory.vector
         fraction = self._compute_update_fraction(state, record)
