@@ -38,6 +38,7 @@ The other entries follow, by subject.
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
+- [The server's CPU time for each answer, a fourth attempt](answer-cost.md)
 - [1,000 boxes on 32 cores](thousand-boxes.md), and [what the fixes of 0.6.0 cost them](cost-of-0.6.0.md)
 - [A smaller model for surges](surge-model.md), which is not built
 - [Priorities and shorter deadlines](request-priorities.md)
