@@ -61,6 +61,7 @@ after), JPEG files of 160x120 (437 and 434) or gRPC (345 and 355, before its own
 | A list for the kept answers' dictionary; a read buffer of 1,500 bytes; Reno for BBR | 0 each |
 | [Later wake-ups](alternatives/late_wake_up.py), so that batches share a pass: by 15 ms; by 30 ms; always at the due time | -2; -4; -6. Each spends the time after the target, which also covers stalls and clients' delays |
 | Wake-ups on a grid of 8 ms; of 20 ms | -1.5; -4, which is what such a delay gains anyway |
+| Computing a divided batch's second part in the previous batch's pass | 0 |
 | A target latency of 110 ms | -3 |
 | Leaving a gRPC connection unread until the batch ends | 355 to 198, but 8.0% refused for 6.0%, since all calls of a read are dated at the previous one |
 

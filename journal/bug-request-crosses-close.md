@@ -13,7 +13,7 @@ reset at the exit. A drain now reads them all.
 
 Requests that were pipelined behind the crossing one still got nothing, as a reading of this journal (a model) found. The
 connection now stays open after that 503, and refuses each further request with its own: until the next check of the
-timeouts after 0.25 s, or for a drain's last 0.1 s. Up to 32 evicted connections wait like that beyond the limit.
+timeouts after 0.25 s, or for a drain's last 0.1 s. Up to 16 evicted connections wait like that beyond the limit.
 
 **Cost.** The FIN follows the 503 by up to 5 s. A box with connected clients exits up to 0.1 s later. A client that reuses a connection without checking it
 gets that 503 instead of a connection error, however much later.

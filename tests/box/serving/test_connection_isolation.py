@@ -241,7 +241,7 @@ def test_evicted_connections_refuse_their_pipelines_and_hold_few_descriptors(cre
     clients = [local.connect(b"")[0] for _ in range(40)]
     time.sleep(0.3)
     assert [local.pool.evict_connection() for _ in range(41)] == [True] * 40 + [False]
-    assert (len(local.pool.connections), len(local.pool.connections_by_descriptor)) == (0, 32)
+    assert (len(local.pool.connections), len(local.pool.connections_by_descriptor)) == (0, 16)
     clients[-1].sendall(REQUEST * 3)
     local.run_loop()
     assert clients[-1].recv(1 << 16).count(b"HTTP/1.1 503") == 3

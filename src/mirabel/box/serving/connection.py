@@ -42,7 +42,8 @@ _QUEUED_REPLY_COUNT_MAX = 8192
 _EVICTION_IDLE_MIN_S = 0.25
 # After its unrequested refusal, a connection refuses the requests in flight for at least this long.
 _LINGER_MIN_S = 0.25
-_EVICTED_CONNECTION_COUNT_MAX = 32  # that linger beyond `connection_count_max`
+# So many linger beyond `connection_count_max`, on the descriptors that `Acceptor` reserves.
+_EVICTED_CONNECTION_COUNT_MAX = 16
 _IDLE_REFUSAL = HttpError(503, "refused: connections (the box has closed this idle connection)")
 
 # Takes the connection, the body, the arrival time and the current time. It may raise `HttpError`.
