@@ -34,6 +34,7 @@ The other entries follow, by subject.
 - [One serving core, and a box that is short of CPU time](serving-core.md)
 - [A scheduler that forgets, and images that are decoded after admission](short-memory.md)
 - [Replay of the metered device, and shedding on a crowded host](replay-and-shedding.md)
+- [Shedding on a host with spare time, and the scheduler's own cost](spare-time.md)
 - [Why a real-time server still stalls](stalls.md)
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
 - [Bounding the work that a body causes](untrusted-bodies.md)
@@ -42,6 +43,7 @@ The other entries follow, by subject.
 - [1,000 boxes on 32 cores](thousand-boxes.md), and [what the fixes of 0.6.0 cost them](cost-of-0.6.0.md)
 - [A smaller model for surges](surge-model.md), which is not built
 - [Priorities and shorter deadlines](request-priorities.md)
+- [One admission rule for every priority](one-admission-rule.md)
 - [JPEG and PNG requests](encoded-images.md)
 - [Telling an operator a box's capacity](box-capacity.md)
 - [Serving ResNet-18 on one core](resnet-serving.md)

@@ -44,3 +44,14 @@ def test_latency_is_replaced_only_if_admitted_requests_stay_on_time(row_s, is_re
     assert submit_rows(core, 40) is None
     assert core.try_replace_latency(LatencyModel(0.001, row_s), 1.0) == is_replaced
     assert submit_rows(core, 40) == ("deadline" if is_replaced else None)
+
+
+@pytest.mark.parametrize(("later_row_count", "is_kept"), [(10, True), (92, False)])
+def test_repair_keeps_a_reservation_if_the_requests_stay_on_time(later_row_count, is_kept):
+    core = create_core()
+    assert core.submit(1, (0,), 1, 1.0, 1.042, 1.0) is None
+    core.reserve_device(0.02, 1.0)
+    assert core.submit(later_row_count, (1,), later_row_count, 1.0, 1.0 + DEADLINE_S, 1.0) is None
+    assert list_requests(core.start_batch(1.037))[0] == 1
+    core.finish_batch(0.002, 1.039)
+    assert core.start_batch(1.039).is_reservation == is_kept

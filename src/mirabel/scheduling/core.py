@@ -311,7 +311,7 @@ class ServingCore(Generic[R]):
     def reserve_device(self, duration_s: float, now_s: float) -> None:
         """Plan a batch with `is_reservation` after the admitted requests, unless one is planned.
 
-        A repair of the plan drops it, so call this until `start_batch` returns it.
+        A repair of the plan may drop it, so call this until `start_batch` returns it.
         """
         batches = self._plan.batches
         if any(batch.is_reservation for batch in batches):

@@ -197,8 +197,10 @@ class Plan(Generic[R]):
     def repair(self, compute_margin: Callable[[float], float], start_s: float) -> list[R]:
         """Divide the queue again after a delay, and return the requests that cannot finish.
 
-        The oldest requests run in a smaller batch, and the newer ones move to the next.
+        The oldest requests run in a smaller batch, and the newer ones move to the next. A
+        reservation keeps its position, or the first later one that leaves all on time.
         """
+        reservations = [item for item in enumerate(self.batches) if item[1].is_reservation]
         entries, expired = [entry for batch in self.batches for entry in batch.entries], []
         for fraction in _MARGIN_FRACTIONS:
             self.batches[:], missing = [], []
@@ -221,4 +223,10 @@ class Plan(Generic[R]):
             else:
                 batch = batch if self.compute_room(batch, entry.row_count) > 0 else Batch([])
                 self.add_entry(entry, batch, -math.inf)
+        for first_index, reservation in reservations:
+            for index in range(first_index, len(self.batches)):
+                self.batches.insert(index, reservation)
+                if self.compute_slack(start_s) >= 0:
+                    break
+                del self.batches[index]
         return expired
