@@ -405,6 +405,8 @@ class ServingCore(Generic[R]):
             until_s = math.inf
             if may_defer_input and self.is_replaying and not host.has_recent_stop:
                 self.read_delay_s = 0.0 if self._is_shedding else self._idle_read_delay_s
+        if self.stable_cameras and batches and self._target_s and self.is_replaying:
+            until_s = self._include_second_model(until_s)
         if self._is_shedding:
             until_s = min(until_s, now_s + self._target_s)
         is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
@@ -564,6 +566,21 @@ class ServingCore(Generic[R]):
                     return True
         plan.withheld_until_s = -math.inf
         return False
+
+    def _include_second_model(self, end_s: float) -> float:
+        """Return the end of both parts of a batch that two models share, if that is in time.
+
+        `end_s` is the end of its first part, or of the undivided batch. One wake-up answers both.
+        """
+        first = self._plan.batches[0]
+        if not self._running:
+            due_s, later_s = first.due_s, end_s + self.latency.overhead_s
+        elif self._running[0].is_stable and first.is_closed:
+            due_s = self._running[0].due_s
+            later_s = end_s + self.latency.predict_duration(first.row_count, first.decode_s)
+        else:
+            return end_s
+        return later_s + ROUNDING_S if later_s < due_s and not self.host.is_stopping else end_s
 
     def _record_wait(self, start_s: float) -> None:
         ready_s = self._free_at_s if self._free_at_s > self._planned_at_s else self._planned_at_s
