@@ -19,3 +19,7 @@
 The order is the cure. The waiting worker only shortened the backlog: 193 `stale` refusals in four runs, against 831.
 
 **Tests.** `test_lasting_backlog_of_new_connections_does_not_starve_the_oldest`, `test_backlog_of_input_gets_the_last_core_only_while_the_plan_has_slack`.
+
+## What remains
+
+An INT8 box at 96 px got three times its measured peak for 3 s, beside two light tasks. Two cores kept 79 and 89% of the peak on pooled connections, 67 and 69% over gRPC, and 68% on new connections, with none late. In an earlier series one core kept 73 to 106%, with tensors, JSON and JPEG over HTTP, gRPC and TLS. The loop shares its cores with the model, and each refused request of 27 kB must still be read.
