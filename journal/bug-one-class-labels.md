@@ -48,3 +48,18 @@ on 40,000 frames (55.5% frozen); water droplets lost 2.6. That run also precedes
 An independent test (a model) then gave three real boxes with ResNet-18 four or five uneven classes of ten, and labels on 60% of their frames. From 10 to 75 s after a tilt, they gained 16 points on version 1, against 40
 with 0.5.0 (two runs each). Under sodium light they gained 11 against 26 (one run). On frames of all classes, their variants then gained 9 and 15 points, where those of 0.5.0 lost 4 and 2.
 With the same five classes on all three boxes, 33% and 42% of the answers were right 40 to 60 s after the tilt, against 83% with 0.5.0 and about 31% with version 1.
+
+**Winning it back.** For a whole model, see [the first steps](first-steps-of-a-drift.md). For scales, 32 frames that lack classes no longer wait a round. We also tried to give them batch statistics again, under the prior.
+Three boxes with the same classes trained the pretrained ResNet-18 on CIFAR-10 at 64 px, in float32, for 10 and then 20 steps. Each cell is the per cent wrong on their classes / on all ten, from one run with 400 frames.
+
+| | A tilt, five classes | Night, five | Dusk, three |
+| --- | --- | --- | --- |
+| Version 1 | 46 / 45 | 54 / 62 | 32 / 34 |
+| A fit that waits a round | unchanged, then 37 / 43 | unchanged, then 37 / 40 | unchanged, then 27 / 34 |
+| **A fit at once** | 46 / 45, then 44 / 42 | 48 / 57, then 40 / 39 | 31 / 34, then 22 / 32 |
+| The same, 1.4 times as long | 42 / 44, then 40 / 42 | 46 / 56, then 37 / 45 | 31 / 35, then 22 / 34 |
+| Batch statistics | 36 / **62**, then 34 / 58 | 44 / 60, then 35 / 54 | 29 / 37, then 26 / 38 |
+| Those in the first 15 layers only | 36 / **66**, then 32 / 63 | 44 / 63, then 35 / 60 | 18 / 38, then 17 / 44 |
+
+Whatever gains much more on the boxes' own classes loses the others, although those get no gradient. So that part of 0.5.0's speed is not available to a variant that other buses join. With so few steps, starting at once
+gains only in the first round; a small network with 100 steps goes from 56% wrong to none in it.

@@ -54,4 +54,4 @@ The simulator ran the same scenario with 30 boxes, at eight commits. Bad answers
 | All later changes | 35.57; 35.44; 30.78 |
 
 The loss comes with the class prior: a variant no longer gains from its own boxes' uneven classes. It stays, since without it three boxes can collapse a public variant.
-Letting each box apply its own mix to its answers might win that back without sharing it. That has not been tried.
+Letting each box apply its own mix to its answers might win that back without sharing it. It was later [won back in other ways](first-steps-of-a-drift.md).

@@ -115,7 +115,7 @@ Refusals were also 5.6% against 2.0% from 270 s on, when both builds have whole 
 
 **What got worse.**
 
-- **The first model is weaker,** 54% wrong against 45%. Smaller runs showed under 2 points on idle cores, and 7 or 8 on full ones. The cause was not found; the first round has fewer labels.
+- **The first model is weaker,** 54% wrong against 45%. Smaller runs showed under 2 points on idle cores, and 7 or 8 on full ones. [Three causes](first-steps-of-a-drift.md#why-the-first-model-was-weak) were found later.
 - **The second round counted 1,018 updates, where a cohort has 300,** and 100 trainers were late for it. Probably it ends before the new variant's boxes have reported and heard their threshold. It committed after 3.4 s.
 - **An early upload takes 1.6 s, against 0.7 s,** now that a cohort sends within about a second. So the first close still took 2.8 s, and six uploads of the early rounds were accepted but late.
 
