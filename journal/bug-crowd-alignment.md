@@ -27,3 +27,7 @@ version 1 of two epochs on 40,000 frames. In alternator interference, two of the
 
 **Open.** A camera that sees one class still joins a variant that other buses founded, and loses the bias that favoured it. One crowd at night also passed while one of its three tasks lost 27 points on 96 frames,
 because that task's aligned answers were not alike.
+
+**A crowd that keeps its answers on average.** The margin of 2.5 standard errors also refused cameras with two thirds of one class. We aligned the pretrained ResNet-18 on CIFAR-10 in 56 cases, with 65 to 100% of one class,
+at dusk, at night and under sodium light. Six refused cases had a confidence gain of 0.1 or more and no net loss of the crowd's answers, and 40% of the step gained 3 to 14 points in each. Those are now uploaded, after four batches.
+With such a gain and a net loss, that step ranged from a gain of 7 to a loss of 3. With a gain under 0.03 it mostly lost, by up to 20. Both are still refused. In 40 new cases, in fog and noise, the rule admitted three more steps, which gained 3 to 8 points.

@@ -50,7 +50,15 @@ The simulator's `uneven_surges` with 30 boxes, on seeds 4, 5 and 6. Seed 4's dat
 | These changes | 34.3; 31.9; 34.7 | 53.4; 49.5; 53.2 |
 | **And [no updates of zeros](bug-first-update-is-zero.md)** | **33.6; 31.5; 34.7** | **52.1; 48.3; 53.2** |
 
-OTHERS
+75 real boxes on three cores had 34.4% bad answers before the last change, against 37.9% with 0.5.0. That is one run each, on seed 7, and includes other changes to the agent and the trainer.
+
+**Long drifts on few boxes gain nothing,** and still lack their class mix. These simulations also precede the last change, except the first three seeds of `stadium_exit`.
+
+| Bad answers, % | 0.5.0 | The prior | Now |
+| --- | --- | --- | --- |
+| `stadium_exit`, 12 boxes, seeds 1 to 4 | 19.9; 15.3; 18.8; 20.1 | 19.4; 16.9; 18.5; 20.3 | 18.9; 16.4; 19.2; 21.1 |
+| `drift_only`, 12 boxes, seed 4 | 10.1 | 10.2 | 10.2 |
+| `ordinary_day`, 8 boxes, seed 4 | 17.7 | 17.8 | 17.8 |
 
 ## Why the first model was weak
 Three causes were measured on few boxes. Their shares in the run of 6,000 are unknown.

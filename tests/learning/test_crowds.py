@@ -82,3 +82,24 @@ def test_only_the_tasks_of_the_drifted_cameras_need_their_classes(focus, has_est
     aligner._answers = [alignment._Answers(answers, np.full(32, item)) for item in (0.5, 0.8)]
     aligner._finish_batch(np.ones((2, 1)))
     assert (aligner.estimate is not None) == has_estimate
+
+
+@pytest.mark.parametrize(
+    ("batch_count", "confidence", "lost_count", "expected"),
+    [(6, 0.8, 1, 0.4), (3, 0.8, 1, None), (6, 0.55, 1, None), (6, 0.8, 2, None)],
+)
+def test_alignment_that_keeps_a_dominant_class_and_gains_the_others_is_uploaded_in_part(
+    batch_count, confidence, lost_count, expected
+):
+    model, weights = anchor_version_1()
+    aligner, rows = alignment.Aligner(model), np.arange(32)
+    aligner.start_round(weights, True)
+    stable = np.where((rows < 1) | (rows >= 22), 1, 0)
+    aligned = np.where((rows >= 22 - lost_count), rows % 3 + 1, 0)
+    for _ in range(batch_count):
+        aligner._answers = [
+            alignment._Answers(np.stack([textures, rows % 2]), np.full(32, value))
+            for textures, value in ((stable, 0.5), (aligned, confidence))
+        ]
+        aligner._finish_batch(np.ones((2, 1)))
+    assert (aligner.estimate and aligner.estimate.changes.mean()) == expected

@@ -210,9 +210,14 @@ class Aligner:
         before, after = np.concatenate(self._labels, axis=2)
         tasks, gate_labels = self._model.spec.tasks, self._stable[scales.ANCHOR_LABELS]
         rows = self._list_task_indices()
-        if may_lose_answers([tasks[i] for i in rows], before[rows], after[rows], gate_labels[rows]):
-            gain = 0.0
+        answers = ([tasks[i] for i in rows], before[rows], after[rows], gate_labels[rows])
         fraction = min(max(gain / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
+        if may_lose_answers(*answers):
+            # In a clear drift, a crowd that keeps its answers on average gets the shortest step.
+            is_clear = gain >= _CONFIDENCE_GAIN_FULL and len(self._changes) >= _DECIDING_BATCH_COUNT
+            fraction = _STEP_FRACTION_MIN
+            if self._confirmed or not is_clear or may_lose_answers(*answers, 0.0):
+                gain = 0.0
         if gain - error <= _CONFIDENCE_GAIN_MIN:
             if not self._has_aligned_base or len(self._changes) < _DECIDING_BATCH_COUNT:
                 self.unchecked = Estimate(changes, len(gains), pass_count)

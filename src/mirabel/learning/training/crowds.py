@@ -26,7 +26,11 @@ _LOSS_MAX, _STANDARD_ERROR_COUNT = 0.01, 2.5
 
 
 def may_lose_answers(
-    tasks: Sequence[TaskSpec], stable: Array, aligned: Array, gate_labels: Array
+    tasks: Sequence[TaskSpec],
+    stable: Array,
+    aligned: Array,
+    gate_labels: Array,
+    standard_error_count: float = _STANDARD_ERROR_COUNT,
 ) -> bool:
     """The arrays are `[tasks, rows]`: the answers of both models, and the gate's labels.
 
@@ -35,7 +39,9 @@ def may_lose_answers(
     for task, *rows in zip(tasks, stable, aligned, gate_labels, strict=True):
         kinds = [TaskSpec(task.name, kind="count") if task.kind == "detection" else task]
         before, after, gate = ([*list_indicators(kinds, labels[None])] for labels in rows)
-        if _lacks_categories(after, gate) or any(map(_loses_crowd, before, after, gate)):
+        groups = zip(before, after, gate, strict=True)
+        loses_crowd = any(_loses_crowd(*group, standard_error_count) for group in groups)
+        if loses_crowd or _lacks_categories(after, gate):
             return True
     return False
 
@@ -50,7 +56,7 @@ def _lacks_categories(answers: Sequence[Array], gate: Sequence[Array]) -> bool:
     return bool(expected >= _OTHERS_SHARE_MIN and actual < _OTHERS_RATIO_MIN * expected)
 
 
-def _loses_crowd(before: Array, after: Array, gate: Array) -> bool:
+def _loses_crowd(before: Array, after: Array, gate: Array, standard_error_count: float) -> bool:
     """Return true unless the answers show that there is no crowd, or that it keeps its answers."""
     excesses = after.mean(axis=0) - gate.mean(axis=0)
     is_crowd = excesses >= _SHARE_EXCESS_MIN
@@ -58,4 +64,4 @@ def _loses_crowd(before: Array, after: Array, gate: Array) -> bool:
         return False
     changes = (after - before)[:, is_crowd].sum(axis=1)
     error = math.sqrt(2 * np.count_nonzero(changes < 0))
-    return bool(changes.sum() - _STANDARD_ERROR_COUNT * error < -_LOSS_MAX * len(changes))
+    return bool(changes.sum() - standard_error_count * error < -_LOSS_MAX * len(changes))
