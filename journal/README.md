@@ -72,7 +72,7 @@ The other entries follow, by subject.
 - [One agent and one trainer for the real and the simulated box](box-state-machines.md)
 - [A box that hangs, cannot write its floor, or has no clock](box-recovery.md)
 - [A box's memory](box-memory.md)
-- [The label path](label-path.md)
+- [The label path](label-path.md), and [its CPU time](label-costs.md)
 - [Reports, upload timing and retries](cellular-transfers.md)
 - [Variants within 400 kB a round](variant-downloads.md)
 

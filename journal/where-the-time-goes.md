@@ -127,7 +127,7 @@ The aim of twice the limit is missed by 3.5 s at the 90%, and just met by the me
 | --- | --- | --- |
 | A core to install with: 5.3 s at the 90% | On the 15 machines that were at least a quarter idle, the 90% came at 19.5 to 20.8 s. On the nine that were under a tenth idle, at 21.3 to 29.1 s. An agent takes 30 to 50 ms, in a [flat profile](early-commits.md#boxes-with-a-drift-install-first) | A bus has its own cores. On a shared machine, fewer boxes or a cheaper server |
 | From the last step to the commit: 4.3 s, against 0.8 | 1.7 s is the upload, while the replicas' machines are 84% idle and the links lose 1%. The close then waits for the slowest machines' uploads | Closing at a quorum of the cohort, which would make updates late that began in time. Why a burst's uploads are slow was not profiled |
-| The alarm: 2.6 s after the first label | A box needs about 17 labels, or 1.4 s, and reads them every 2.5 s | A faster tick would gain about 1 s, for CPU time on every surging box. A first round of 3.6 s [did worse](early-commits.md#shorter-rounds-and-less-waiting-around-them) than one of 12 |
+| The alarm: 2.6 s after the first label | A box needs about 17 labels, or 1.4 s, and reads them every 2.5 s | A faster tick would gain about 1 s, for CPU time on every surging box; [a wake-up by the server](label-costs.md#the-alarm-no-longer-waits-for-a-tick) has since gained that. A first round of 3.6 s [did worse](early-commits.md#shorter-rounds-and-less-waiting-around-them) than one of 12 |
 
 **The larger cost is the minutes after the first repair.** The error needs three minutes to fall under 20%, and the surging device has only 12% of its time for training, about 1.6 steps a second.
 That is the box's budget, and no coordination changes it.
