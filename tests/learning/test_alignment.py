@@ -130,6 +130,22 @@ def test_few_labels_replace_the_statistics_only_if_the_answers_were_wrong(is_wro
     assert (inspect_update(fleet.model, learner.build_update()).statistics_norm > 0) == is_wrong
 
 
+@pytest.mark.parametrize(("label_count", "is_aligned"), [(20, True), (400, False)])
+def test_alignment_replaces_the_steps_on_few_labels_that_preceded_it(label_count, is_aligned):
+    fleet = Fleet(1)
+    fleet.train_box(0, FOG.inputs[:0])
+    learner, examples = fleet.learners[0], list_examples(create_frames(label_count, 1, True))
+    examples.is_wrong[:] = True
+    learner.add_examples(examples, 1.0)
+    learner.run_step(learner.plan_step(1.0))
+    assert inspect_update(fleet.model, learner.build_update()).statistics_norm
+    learner.add_frames(FOG.inputs[:64])
+    while step := learner.plan_step(1.0):
+        learner.run_step(step)
+    record = inspect_update(fleet.model, learner.build_update()).record
+    assert (record.unlabelled_count > 0, any(record.example_counts)) == (is_aligned, not is_aligned)
+
+
 def test_many_labels_overrule_alignment_on_every_box():
     fleet = Fleet(4)
     fleet.run_round()

@@ -236,7 +236,12 @@ class Agent:
         if is_new_round := directive.round != machine.key.round:
             self._log_round_traffic(machine.key.round)
         is_routine = not is_new_round and directive.model == self._installer.planner.pointer
+        was_urgent = machine.is_urgent
         self._uploader.accept_directive(directive)
+        # Labels can alarm before the frames do, and an alignment must not wait for the next tick.
+        if machine.is_urgent and not (was_urgent or self._selector.list_drifted_cameras()):
+            self._drift.observe_cameras(time.monotonic())
+            is_routine = False
         if is_new_round:
             is_early = machine.is_early() and not directive.frozen
             self._installer.defer_unchanged_model(directive.remaining_s if is_early else 0.0)

@@ -91,6 +91,7 @@ class _Round:
     estimate: Estimate | None = None  # of the alignment that the weights hold
     pooled_steps: PooledSteps | None = None
     has_batch_statistics: bool = False  # steps on labels have set the running statistics
+    has_many_frames: bool = False  # for those steps, which an alignment would otherwise replace
     is_fit: bool = False  # steps on labels have kept them
 
     @property
@@ -103,6 +104,7 @@ class _Round:
         self.task_weight_sums[:] = 0
         self.spent_credit = 0.0
         self.lacks_compute = self.has_batch_statistics = self.is_fit = False
+        self.has_many_frames = False
         self.estimate = self.pooled_steps = None
 
 
@@ -323,7 +325,9 @@ class LocalLearner:
     def plan_alignment(self, now_s: float) -> Step | None:
         """A new drift is aligned first. Then labels overrule that: on this box, or in the base."""
         aligner, state = self._aligner, self._round
-        if not (aligner and state and self._drifted_cameras) or state.has_batch_statistics:
+        if not (aligner and state and self._drifted_cameras):
+            return None
+        if state.has_batch_statistics and not self._is_provisional(state, now_s):
             return None
         if len(self.labels) and not self._prefers_alignment():
             return None
@@ -344,7 +348,7 @@ class LocalLearner:
 
     def _plan_label_check(self) -> Step | None:
         """It draws no label: the update has only the alignment."""
-        positions, _ = self.labels.list_labels(0)
+        positions = self.labels.list_labels(0)[0][-_CHECKED_FRAME_COUNT * self._model.task_count :]
         frames = self._store.read_frames(positions, _CHECKED_FRAME_COUNT, self._task_priorities)
         if frames is None or len(frames[0].inputs) < _CHECKED_FRAME_COUNT // 2:
             return None
@@ -469,6 +473,11 @@ class LocalLearner:
     def _prefers_alignment(self) -> bool:
         """If so, few labels wait for the variant, in whose statistics their steps are valid."""
         return self._is_stable or self.is_founding
+
+    def _is_provisional(self, state: _Round, now_s: float) -> bool:
+        """Labels can precede the first alignment, with which the drift's other boxes found it."""
+        state.has_many_frames = state.has_many_frames or self._has_many_frames(now_s)
+        return self._prefers_alignment() and not state.has_many_frames
 
     def _has_few_frames(self, state: _Round, now_s: float) -> bool:
         """Whether the labelled frames would give worse statistics than the base or alignment."""
