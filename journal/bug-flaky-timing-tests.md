@@ -28,4 +28,4 @@ A second check found it unbounded. It now covers at most 5% of a test's requests
 **Rejected.** Raising the trainers to normal priority would have tested another product. Repeating a failed test would hide a rare fault.
 
 **What remains.** A stall of any core counts, since these servers are not pinned. The weight has no effect where autogroups are off or a cgroup controls the CPU, and none of this applies without root.
-The main job still [misses its limit now and then](bug-first-rounds-omit-a-box.md), for reasons in the rounds. That a starved trainer reports `nothing_new` is the product's own bug, and is in the known issues.
+The main job still [misses its limit now and then](bug-first-rounds-omit-a-box.md), for reasons in the rounds. That a starved trainer reported `nothing_new` was [the product's own bug](bug-starved-trainer-reports-nothing-new.md).

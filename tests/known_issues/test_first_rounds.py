@@ -9,7 +9,7 @@ from tests.support.known_issues import mark_known_issue
 pytestmark = [
     pytest.mark.cluster,
     mark_known_issue(
-        "a trainer can miss the first early round, and a round of three boxes can be rejected",
+        "a box can miss the first early round, or found a variant of its own",
         is_deterministic=False,
     ),
 ]
