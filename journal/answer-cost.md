@@ -48,6 +48,18 @@ the interpreter's are spread over many functions. No function is worth more than
 The first delays the answers of such a box by up to 6 ms, and those of its stable cameras to the end of the whole batch. The gains do not show with JSON (210 before and
 after), JPEG files of 160x120 (437 and 434) or gRPC (345 and 355, before its own changes), which take the general path.
 
+### Together
+
+With every other change to the server of that time, and the surging boxes on a variant. In µs an answer:
+
+| | 0.5.0 | Before | After |
+| --- | --- | --- | --- |
+| At the same time, three runs | 124; 136; 140 | 125; 137; 141 | 118; 128; 130 |
+| TLS; gRPC; one run each, with one model and no labels | | 165; 352 | 129; 304 |
+| `uneven_surges` with 100 whole boxes, one after another, with 0.2 to 0.7% withheld | 133 | 128; 127 | 125; 130 |
+
+**The whole fleets do not resolve the gain.** The generator, whose work was the same, took 41 to 43 µs in those runs, and most in the two after the changes.
+
 ## Tried and left out
 
 | Option | Result |
