@@ -84,6 +84,7 @@ The other entries follow, by subject.
 - [The upload data path](upload-data-path.md)
 - [6,000 boxes on slow links, and what a replica does when it is overloaded](slow-uplinks.md)
 - [Worker processes](worker-processes.md), which gateways replaced
+- [A cohort's burst of uploads](burst-of-uploads.md)
 - [Summing updates as they arrive](running-sums.md)
 - [No input may stop the rounds](commands-and-closes.md)
 - [Variants in the head, and 90 days of manifests](versions-and-history.md)

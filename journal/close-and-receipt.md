@@ -15,6 +15,8 @@ four modules and six heartbeat fields guessed. Each fix of the guess left a case
 This supersedes [receipt-register.md](receipt-register.md), [receipts-after-fsync.md](receipts-after-fsync.md), the fence and the summation of
 [round-protocol.md](round-protocol.md), and the notes on the grace and on a command's fence.
 
+The closing rule's thresholds [have since changed](bug-slow-boxes-delay-a-round.md), and no update is [rejected for the gate](bug-timely-update-rejected-after-gate.md) any more.
+
 ## Options
 
 The figures in this table are a simulation's or a prototype's, in added points of bad answers unless stated.
