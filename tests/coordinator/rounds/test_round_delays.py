@@ -147,3 +147,18 @@ def test_queue_of_held_updates_delays_no_round_that_has_every_update(is_listed):
     expected = {"box": get_entry(REPORT)}
     progress = RoundProgress(expected, ["box"], [activity], lambda _: 0.0, math.inf, True)
     assert ClosingRule(120.0).should_close(progress, 0.0) == is_listed
+
+
+class OldFleetNode(ScheduledNode):
+    def _is_old_box(self, box_id):
+        return box_id.startswith("c")
+
+
+@pytest.mark.parametrize(("old_count", "failure_s"), [(1, -1), (20, -1), (20, math.inf)])
+def test_boxes_of_0_4_0_that_begin_late_are_no_stragglers(old_count, failure_s):
+    delay_s = measure_close_delay_s(
+        OldFleetNode,
+        a=ScheduledUploads([-1] * 300 + [100], worker_failure_s=failure_s),
+        c=ScheduledUploads([14] * old_count, start_s=12),
+    )
+    assert delay_s >= 14

@@ -182,8 +182,13 @@ class ClosingRule:
             self._queue_end_s = waited_s + QUEUE_LINGER_S
             return False
         may_resend = waited_s < self._resend_end_s
-        if waited_s >= self._queue_end_s and self._has_only_stragglers(
-            progress, missing_ids, uploading_ids, waited_s, retry_s > 0 or may_resend
+        has_failure = retry_s > 0 or may_resend
+        if (
+            waited_s >= self._queue_end_s
+            and self._has_only_stragglers(
+                progress, missing_ids, uploading_ids, waited_s, has_failure
+            )
+            and not self._awaits_old_boxes(progress, missing_ids, has_failure)
         ):
             return True
         timeout_s = min(STALL_WAIT_FRACTION * waited_s, STALL_TIMEOUT_MAX_S)
@@ -251,6 +256,18 @@ class ClosingRule:
             and waited_s >= self._counts[0][0] + SLOW_WAIT_S
             and count_arrivals(SLOW_WAIT_S) < FLOOD_ARRIVAL_COUNT_MIN
         )
+
+    def _awaits_old_boxes(
+        self, progress: RoundProgress, missing_ids: Set[str], has_failure: bool
+    ) -> bool:
+        """Return whether online boxes of 0.4.0 may yet begin, and so would lose their labels."""
+        silence_max_s = self._report_interval_s + FAILOVER_DURATION_S
+        count = sum(
+            progress.is_old_box(box_id) and progress.get_silence_s(box_id) <= silence_max_s
+            for box_id in missing_ids
+        )
+        count_max = max(MISSING_COUNT_MAX, LATER_MISSING_FRACTION_MAX * len(progress.expected))
+        return count > (0 if has_failure else count_max)
 
     def _is_old_box_uploading(self, progress: RoundProgress, missing_ids: Set[str]) -> bool:
         return any(
