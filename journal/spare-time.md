@@ -15,6 +15,11 @@ While over 6% of its cores is idle or niced, waits that the margin covers count 
 
 A reading every 0.3 s took 4.5% of the servers' time on a full host, so a box that finds no spare time now waits 1 s.
 
+**Stalls add up.** The late requests that remain meet several stalls in a row, on busy boxes that had planned them for 100 to 120 ms. So waits of over 6 ms that recur widen the margin from 30 to 45 ms.
+Side by side under the same stalls, with arrivals in clumps and 340,000 requests for each build, 69 late became 10 in one run, and 451 became 386 in another. That cost 3.5% of CPU time an answer and
+2 points of refusals (0.3 with Poisson arrivals, in virtual time). With 150 boxes, which fill the four cores, it did not help: 34 late without it, and 278 and 140 with it, nearly all in one second of each run.
+A full host therefore keeps its margin, and there **the aim of under 0.01% late is missed**: 0.012% with 160 boxes, with 17% refused.
+
 ## Beyond the peak
 
 A shortened `host_overload.toml`, with the fleet on two cores and the generator on two others. The builds ran one after the other, so drift is part of each difference.

@@ -94,3 +94,17 @@ def test_spare_time_does_not_excuse_two_waits_that_exceed_the_margin():
     host = HostModel(0.02, 0.15, True, lambda: 0.04)
     host.crowded_wait_s, host.measure_spare_fraction = 0.002, lambda: 0.2
     assert host.record_lateness(0.04, 0.0) < 1 < host.record_lateness(0.04, 0.1)
+
+
+@pytest.mark.parametrize(("spare_fraction", "margin_s"), [(0.2, 0.045), (0.0, 0.03)])
+def test_recurring_waits_widen_the_margin_while_the_host_has_spare_time(spare_fraction, margin_s):
+    host = HostModel(0.03, 0.15, True, lambda: 0.012)
+    host.crowded_wait_s, host.measure_spare_fraction = 0.002, lambda: spare_fraction
+    host.record_lateness(0.012, 0.0)
+    assert host.margin_s == 0.03
+    for index in range(1, 20):
+        host.record_lateness(0.012, 0.33 * index)
+    host.update_margin(0.001, 6.5)
+    assert host.margin_s == pytest.approx(margin_s)
+    host.update_margin(0.001, 10.0)
+    assert host.margin_s == 0.03

@@ -653,7 +653,8 @@ class ServingCore(Generic[R]):
         first, room_s = plan[0], self._plan.compute_room(plan[0], 1)
         if not self.is_lazy or self.host.is_stopping or len(plan) > 1 or room_s <= 0:
             return earliest_s
-        latest_s = first.due_s - _HEADROOM_FRACTION * self._deadline_s
+        # The margin for recurring waits comes out of the headroom: more batches would add waits.
+        latest_s = first.due_s + self.host.wait_margin_s - _HEADROOM_FRACTION * self._deadline_s
         if self._target_s and first.entries[0].deadline_s - self._early_s < latest_s:
             latest_s = first.entries[0].deadline_s - self._early_s
         # A replay sees each arrival in time, and so needs room only for the next one.

@@ -1,6 +1,6 @@
 """The margin that a box leaves for stalls, from the stalls that it has just had.
 
-The only state is the stalls of the last `_MEMORY_S` and the recent wait for a CPU, so nothing
+The only state is the stalls of the last `_MEMORY_S` and the recent waits for a CPU, so nothing
 outlasts its cause for long.
 """
 
@@ -24,6 +24,8 @@ _CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
 _SPARE_FRACTION_MIN, _SPARE_CROWDING_FACTOR = 0.06, 0.25
 # The kernel counts in ticks of 10 ms, and a full host has little time for the measurement.
 _SPARE_INTERVAL_S, _FULL_INTERVAL_S = 0.4, 1.0
+# A shared host's margin grows by this part while waits of over `guard_s` recur within this time.
+_WAIT_MARGIN_FRACTION, _WAIT_MEMORY_S = 0.5, 3.0
 _READING_COUNT = 8  # one wait can be reported several times
 
 
@@ -57,6 +59,7 @@ class HostModel:
         self.measure_spare_fraction: Callable[[], float] = lambda: 0.0
         self._has_spare_time, self._spare_valid_until_s = False, -math.inf
         self._crowding, self._woken_at_s = 0.0, -math.inf
+        self.wait_margin_s, self._long_wait_at_s = 0.0, -math.inf  # a part of `margin_s`
         self._long_crowding = 0.0  # the part of it from waits over `stall_min_s`
         self._queue_waits = deque[tuple[float, float]](maxlen=_READING_COUNT)  # times and values
         self._deadline_s = deadline_s
@@ -97,6 +100,8 @@ class HostModel:
             wait_s = min(lateness_s, self._read_queue_wait(now_s - lateness_s, now_s))
             increase = gain * min(wait_s / self.crowded_wait_s, _CROWDING_MAX)
             self._crowding += increase
+            if wait_s > self.guard_s:
+                self._record_long_wait(now_s)
             if wait_s > self.stall_min_s:
                 self._long_crowding += increase
         if self._crowding <= 1.0:
@@ -114,16 +119,19 @@ class HostModel:
         self._forget_stalls(now_s)
         self._read_queue_wait(now_s, now_s)  # so that these waits do not count for a later stall
         stalls, deadline_s = self._stalls, self._deadline_s
+        if now_s - self._long_wait_at_s > _WAIT_MEMORY_S:
+            self.wait_margin_s = 0.0
         self.has_recent_stop = bool(stalls) and not self._was_queued
         recurred = [stall for stall in stalls if stall.previous_end_s > -math.inf]
         if not stalls or (self._is_shared and (self._was_queued or not recurred)):
-            self.margin_s, self.is_contended, self.is_stopping = self.margin_min_s, False, False
+            self.margin_s = self.margin_min_s + self.wait_margin_s
+            self.is_contended = self.is_stopping = False
             return
         stall_s = max(stall.end_s - stall.start_s for stall in stalls)
         margin_s = stall_s * (_QUEUE_TAIL_FACTOR if self._was_queued else 1.0) + self.guard_s
         margin_max_s = deadline_s - row_duration_s - self.guard_s
         margin_s = min(margin_s, margin_max_s, _MARGIN_FRACTION_MAX * deadline_s)
-        self.margin_s = max(margin_s, self.margin_min_s)
+        self.margin_s = max(margin_s, self.margin_min_s + self.wait_margin_s)
         self._period_s, self._running_until_s = deadline_s, -math.inf
         self._jitter_s = 0.0
         if len(recurred) > 1:
@@ -150,6 +158,16 @@ class HostModel:
         # A replayed device works through stalls, so only one of them can delay a reply.
         margin_s = min(stalled_s, self.margin_s) if is_replaying else stalled_s
         return max(margin_s + self._jitter_s, self.margin_min_s)
+
+    def _record_long_wait(self, now_s: float) -> None:
+        """Such waits add up when they recur. A full host cannot afford the smaller batches."""
+        if not self._has_spare_time and now_s < self._spare_valid_until_s + _FULL_INTERVAL_S:
+            self._long_wait_at_s = -math.inf
+            return
+        if now_s - self._long_wait_at_s < _WAIT_MEMORY_S:
+            self.wait_margin_s = _WAIT_MARGIN_FRACTION * self.margin_min_s
+            self.margin_s = max(self.margin_s, self.margin_min_s + self.wait_margin_s)
+        self._long_wait_at_s = now_s
 
     def _read_queue_wait(self, start_s: float, now_s: float) -> float:
         """Return the run-queue time since the last reading before `start_s`."""
