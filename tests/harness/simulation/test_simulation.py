@@ -170,10 +170,10 @@ def test_early_commits_add_rounds_only_after_an_onset(write_scenario, tmp_path):
     summary = summarize_run(tmp_path)
     assert summary.violations == []
     # The rounds after the onset grow towards the usual period.
-    assert summary.rounds_committed == 5
+    assert summary.rounds_committed == 6
     assert 12 < summary.rounds[1].time_s < 18
     durations_s = np.diff([item.time_s for item in summary.rounds[1:]])
-    assert durations_s == pytest.approx([3, 4.5, 7.5], abs=1)
+    assert durations_s == pytest.approx([2.5, 4, 6.5, 10], abs=1)
     assert len(metrics.groups["hot"].round_rates) == 4
     assert metrics.bad_answer_rate == pytest.approx(summary.bad_answer_rate)
 
