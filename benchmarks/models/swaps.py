@@ -82,13 +82,17 @@ def main():
         trainer = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         try:
             print(f"the first version took {swap_model(shared_state, path):.2f} s")
-            cpu_s, delays_s = sum(server.cpu_times()), []
-            for _ in range(20):
-                delays_s.append(swap_model(shared_state, path))
-            print(
-                f"idle: a swap takes {np.median(delays_s):.2f} s, and "
-                f"{1000 * (sum(server.cpu_times()) - cpu_s) / 20:.0f} ms of CPU time"
-            )
+            # Only a digest in its name shows the server that a file is unchanged.
+            named_path = directory / f"1-{compute_digest(files.content)}.safetensors"
+            named_path.hardlink_to(path)
+            for kind, swapped_path in (("a changed", path), ("an unchanged", named_path)):
+                swap_model(shared_state, swapped_path)
+                cpu_s = sum(server.cpu_times())
+                delays_s = [swap_model(shared_state, swapped_path) for _ in range(20)]
+                print(
+                    f"idle: a swap to {kind} model takes {np.median(delays_s):.2f} s, and "
+                    f"{1000 * (sum(server.cpu_times()) - cpu_s) / 20:.0f} ms of CPU time"
+                )
             tensor = {"name": "image", "datatype": "UINT8", "shape": [1, *spec.input_shape]}
             tensors = [(tensor, frame.tobytes()) for frame in data.inputs[:64]]
             load = FrameLoad(port, ["_all"], tensors, None, 0)

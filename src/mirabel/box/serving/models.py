@@ -206,13 +206,9 @@ class ModelLoader:
 
     def _prepare_model(self, model: Model, weights: Weights) -> tuple[PreparedModel, int]:
         """Return it with its number of workers. A single worker's batch uses every core."""
-        core_count = count_workers()
         # A user's code may not be safe to run in several threads, and holds the GIL.
-        if (
-            core_count == 1
-            or not self._row_s_max
-            or not isinstance(model.backbone, CertifiableBackbone)
-        ):
+        may_use_workers = self._row_s_max and isinstance(model.backbone, CertifiableBackbone)
+        if not may_use_workers or (core_count := count_workers()) == 1:
             return model.prepare(weights), 1
         prepared = model.prepare(weights, 1)
         if (key := (prepared.runtime, prepared.precision)) not in self._worker_counts:
