@@ -52,6 +52,22 @@ def test_no_file_gets_its_name_if_one_fails_its_digest(tmp_path):
     assert list((tmp_path / "models").iterdir()) == [store.get_path(base)]
 
 
+@pytest.mark.parametrize("changed_variant", [0, 1])
+def test_no_variant_has_its_name_before_the_stable_model(tmp_path, monkeypatch, changed_variant):
+    model, store = load_small_model(), ModelStore(tmp_path)
+    content = model.serialize_version(model.initialize_weights(0))
+    store.write_model(base := ModelFile(1, 0, compute_digest(content)), content)
+    delta = deltas.encode_delta(model, np.ones(model.parameter_count, np.float32), 3)
+    digest, listings = compute_digest(deltas.apply_delta(model, content, delta)), []
+    sources = {
+        ModelFile(2, changed_variant, digest): ModelSource(base, [delta]),
+        ModelFile(2, 1 - changed_variant, base.digest): ModelSource(base, []),
+    }
+    monkeypatch.setattr(os, "fsync", lambda _: listings.append(store.list_models()[1:]))
+    store.derive_models(model, sources)
+    assert {tuple(file.variant for file in files) for files in listings} <= {(), (0,), (0, 1)}
+
+
 async def test_delta_is_applied_with_no_model_in_memory(box, fleet, monkeypatch):
     await box.boot()
     await box.wait_for_version(1)

@@ -14,7 +14,7 @@ import os
 import re
 import tempfile
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
 
@@ -219,26 +219,33 @@ class ModelStore:
 
     def derive_models(self, model: Model, sources: Mapping[ModelFile, ModelSource]) -> None:
         """Make the files durable, or raise `InvalidModelError` before any of them has its name."""
-        links = {file: base for file, (base, deltas) in sources.items() if not deltas}
-        for base in links.values():
-            self._verify_inode(base)
         with contextlib.ExitStack() as stack:
-            for file in sorted(sources.keys() - links.keys(), reverse=True):
-                (base, deltas), hasher = sources[file], blake3.blake3()
-                writer = stack.enter_context(open_replacement(self.get_path(file)))
-                with self.get_path(base).open("rb") as reader:
-                    architecture = model.read_architecture(header := read_header(reader))
-                    for block in generate_version_blocks(architecture, header, reader, deltas):
-                        hasher.update(block)
-                        writer.write(block)
-                if hasher.hexdigest() != file.digest:
-                    raise InvalidModelError(f"the deltas from {base} fail digest {file.digest}")
-            for file, base in sorted(links.items()):
-                link_durably(self.get_path(base), self.get_path(file))
+            # Its exits run in reverse, so no variant has its name before its stable model has.
+            for file in sorted(sources, reverse=True):
+                stack.enter_context(self._prepare_file(model, file, sources[file]))
         for file, (base, deltas) in sources.items():
             self._base_digests[file] = self.find_base_digest(base)
             if deltas:
                 self._record_verification(file)
+
+    @contextlib.contextmanager
+    def _prepare_file(self, model: Model, file: ModelFile, source: ModelSource) -> Iterator[None]:
+        """Verify the content of `file`, and name it if the block succeeds."""
+        (base, deltas), hasher = source, blake3.blake3()
+        if not deltas:
+            self._verify_inode(base)
+            yield
+            link_durably(self.get_path(base), self.get_path(file))
+            return
+        with open_replacement(self.get_path(file)) as writer:
+            with self.get_path(base).open("rb") as reader:
+                architecture = model.read_architecture(header := read_header(reader))
+                for block in generate_version_blocks(architecture, header, reader, deltas):
+                    hasher.update(block)
+                    writer.write(block)
+            if hasher.hexdigest() != file.digest:
+                raise InvalidModelError(f"the deltas from {base} fail digest {file.digest}")
+            yield
 
     def _verify_inode(self, file: ModelFile) -> None:
         inode, time_s = self._verified_inodes.get(file.digest, ((), -math.inf))
