@@ -69,6 +69,7 @@ The other entries follow, by subject.
 ## The box
 
 - [The agent and the trainer](box-processes.md)
+- [A cheaper agent, and cheaper installs](cheaper-agent.md)
 - [One agent and one trainer for the real and the simulated box](box-state-machines.md)
 - [A box that hangs, cannot write its floor, or has no clock](box-recovery.md)
 - [A box's memory](box-memory.md)
