@@ -50,7 +50,16 @@ The simulator's `uneven_surges` with 30 boxes, on seeds 4, 5 and 6. Seed 4's dat
 | These changes | 34.3; 31.9; 34.7 | 53.4; 49.5; 53.2 |
 | **And [no updates of zeros](bug-first-update-is-zero.md)** | **33.6; 31.5; 34.7** | **52.1; 48.3; 53.2** |
 
-75 real boxes on three cores had 34.4% bad answers before the last change, against 37.9% with 0.5.0. That is one run each, on seed 7, and includes other changes to the agent and the trainer.
+On 75 real boxes and three cores, with one run each. "Now" includes other changes to the server, the agent and the trainer.
+
+| Seeds 7; 8 | Bad answers, % | Of the first surge, in its first 60 s | Withheld, % |
+| --- | --- | --- | --- |
+| 0.5.0 | 37.9; 30.3 | 55.3; 49.2 | 0.2; 0.4 |
+| The prior | 38.0 | 57.7 | 0.1 |
+| Now, before the last change | 34.4 | 51.0 | 0.2 |
+| **Now** | **33.3; 30.2** | **50.1; 48.0** | 0.1; 1.6 |
+
+The last row had 81 and 6 late requests of 760,000, and the others none. Tests shared the cores for a part of its first run. On seed 7, the first model went from 64% wrong to 55%.
 
 **Long drifts on few boxes gain nothing,** and still lack their class mix. These simulations also precede the last change, except the first three seeds of `stadium_exit`.
 
@@ -81,4 +90,6 @@ Three causes were measured on few boxes. Their shares in the run of 6,000 are un
 | A rank of 40 | 4 worse |
 
 ## What is left
+A first update's weight still follows only the few labels that it uses up, so equal boxes get uneven weights.
+
 Fitting the average's class offsets on drifted data would gain 1.5 to 3 points more, and the coordinators have no such data. The example convnet's first model is no better than before, at about 70% wrong.
