@@ -15,10 +15,14 @@ Requests that were pipelined behind the crossing one still got nothing, as a rea
 connection now stays open after that 503, and refuses each further request with its own: until the next check of the
 timeouts after 0.25 s, or for a drain's last 0.1 s. Up to 16 evicted connections wait like that beyond the limit.
 
-**Cost.** The FIN follows the 503 by up to 5 s. A box with connected clients exits up to 0.1 s later. A client that reuses a connection without checking it
+That late FIN [cost pooled clients their next request](bug-late-fin-loses-requests.md), so outside a drain it is only for
+a connection that is unused or has pipelined.
+
+**Cost.** On those, the FIN follows the 503 by up to 5 s. A box with connected clients exits up to 0.1 s later. A client that reuses a connection without checking it
 gets that 503 instead of a connection error, however much later.
 
 **Limits.** A pipeline that is sent after that time, by a client that has not read the 503, gets only that one reply.
+So does the first pipeline of a connection that has carried only single requests.
 The kernel resets a connection whose handshake ends between the last `accept` and the listener's shutdown. Its
 client has then sent no request that the box has read, as with a connection that is refused a moment later.
 

@@ -236,6 +236,31 @@ def test_every_pipelined_request_that_crosses_an_idle_close_gets_a_reply(
         assert file.read().count(b"HTTP/1.1 503") == max(request_count, 1)
 
 
+def test_idle_close_of_a_client_that_does_not_pipeline_sends_its_fin_at_once(create_pool):
+    """Until the FIN, aiohttp reuses the connection, and Node.js also discards the 503."""
+    client, connection = create_pool(lambda: encode_reply("done")).connect(REQUEST)
+    assert b"HTTP/1.1 200" in client.recv(1 << 16)
+    assert connection.close_if_idle(math.inf)
+    assert b"HTTP/1.1 503" in client.recv(1 << 16)
+    assert client.recv(1, socket.MSG_DONTWAIT) == b""
+
+
+@pytest.mark.parametrize("is_one_read", [False, True])
+def test_idle_close_of_a_client_that_has_pipelined_refuses_its_pipeline(create_pool, is_one_read):
+    local = create_pool(lambda: reply)
+    reply = encode_reply("done") if is_one_read else Mock(content=None)
+    client, connection = local.connect(REQUEST * (1 + is_one_read))
+    if not is_one_read:
+        client.sendall(REQUEST)
+        local.run_loop()
+        reply.content = encode_reply("done")
+        connection.flush()
+    assert connection.close_if_idle(math.inf)
+    client.sendall(REQUEST * 3)
+    local.run_loop()
+    assert client.recv(1 << 16).count(b"HTTP/1.1 503") == 3
+
+
 def test_evicted_connections_refuse_their_pipelines_and_hold_few_descriptors(create_pool):
     local = create_pool(Mock())
     clients = [local.connect(b"")[0] for _ in range(40)]

@@ -100,6 +100,7 @@ class Connection:
         # After `refuse_next_request`: the replies to further requests, and the time of that call.
         self._crossing_replies: Iterator[bytes] | None = None
         self._lingers_since_s = math.inf
+        self._has_pipelined = False
         self._keeps_alive = True  # after the newest request
         self._has_input_ended = self._is_shut_down = self._is_closed = False
         self._accepted_at_s = time.monotonic()
@@ -351,7 +352,7 @@ class Connection:
     def close_if_idle(self, since_s: float) -> bool:
         """Return whether the connection has had no request since `since_s`, and so is closing.
 
-        A second call closes it at once.
+        It lingers only if its client may pipeline, and a second call closes it at once.
         """
         if self.replies or self._output or self._is_paused or max(self.get_idle_order()) > since_s:
             return False
@@ -359,7 +360,10 @@ class Connection:
             if self.socket.recv(1, socket.MSG_PEEK):
                 return False
         was_lingering = self._crossing_replies is not None
-        self.refuse_next_request(_IDLE_REFUSAL)
+        if self._has_pipelined or self.read_at_s == -math.inf:
+            self.refuse_next_request(_IDLE_REFUSAL)
+        elif not (was_lingering or self._is_closing):
+            self.refuse(_IDLE_REFUSAL)  # a client's pool reuses the connection until its FIN
         if was_lingering or self._is_closing:
             self.close()
         return True
@@ -446,6 +450,8 @@ class Connection:
                     head, handler, body = request
                     is_last = not reader.buffer
                     self._transfer_started_at_s, self._keeps_alive = math.inf, head.keep_alive
+                    if replies or not is_last:
+                        self._has_pipelined = True
                     reply = self._call_handler(handler, body, self._arrivals_s[is_last], now_s)
                     replies.append(reply)
                     if reply is _JOB_PLACEHOLDER:
