@@ -52,6 +52,10 @@ it wakes the agent, unless the task alarms already. The agent still decides. Wit
 | --- | --- | --- |
 | The median alarm, s after the first drifted label is due | 3.1, 2.6, 3.6, 3.1 | 2.1, 1.5, 3.0, 1.4 |
 | Bad answers in 75 s, % | 47.6, 59.8, 46.6, 54.3 | 48.1, 59.2, 45.5, 50.7 |
+| Drifted boxes whose first update counted in the variant, of 36 | 22 | **11** |
+| Seeds 5 to 7, after later changes to learning: the median alarm | 2.7, 2.9, 2.4 | 2.2, 1.6, 1.5 |
+| Their bad answers | 47.2, 48.3, 46.4 | 46.7, 47.0, 45.6 |
+| Their first updates in the variant, of 27 | 27 | 27 |
 
 Labels that a variant answered wake nobody, so a second drift on the same camera is still found at a tick.
 
