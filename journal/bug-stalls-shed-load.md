@@ -6,6 +6,6 @@
 
 **Cause.** Shedding followed only the mean wait for a CPU, and two stalled wake-ups in half a second exceeded its limit.
 
-**Fix.** Such waits count for a quarter [while the cores have spare time](spare-time.md). The boxes refuse 0.1%.
+**Fix.** Such waits count for a quarter [while the cores have spare time](spare-time.md). The boxes refuse 0.1 to 0.4%.
 
 **Test.** `test_stalls_that_the_margin_covers_shed_no_load`.

@@ -12,6 +12,7 @@ While over 6% of its cores is idle or niced, waits that the margin covers count 
 | --- | --- | --- | --- |
 | Before | 16.2% | 0 | 26% |
 | With spare time | 0.10% | 0 | 29% |
+| And the wider margin below, with 2% more withheld | 0.36% | 0 | 29% |
 
 A reading every 0.3 s took 4.5% of the servers' time on a full host, so a box that finds no spare time now waits 1 s.
 
