@@ -17,13 +17,13 @@
 **What failed.** We let an early round with under three updates wait 2 s for a third alarmed box. That helped in one run of three. In the others the alignment stayed withheld, and since a round lasts twice the time since the onset,
 the second commit came 6 s later. We removed it.
 
-**Results.** No round was rejected in over twenty runs since the first fix, which alone passed six of seven runs with labels. Then boxes began to raise alarms by labels sooner, and the fixes were run beside that change.
-The test with labels passed 4 of its last 9 runs, and 1 of 4 after the last fix. Its failures left the count task at 39 to 46% wrong, from 77%. The test without labels passed 11 of its last 12.
+**Results.** No round was rejected in over twenty runs since the first fix, with which seven of nine runs with labels met the limit, three of them with that wait. The agent and the learner had other changes between the runs.
+After the last fix, the test with labels passed 4 of 9 runs. Its failures left the count task at 39 to 60% wrong, from 77%. So the later fixes remove their own causes, but show no gain in the rate. The test without labels passed 11 of its last 12.
 
 **Open.**
 
-- One box's labels alarm, and its camera is never judged to have drifted. It then has no alignment, and founds a variant of its own from under 100 labels. This was three of the five last failures, and appeared in no run before
-  alarms came sooner. The cause is not established.
+- One box's labels alarm, and its camera is never judged to have drifted. It then has no alignment, and founds a variant of its own from under 100 labels. This was three of five failures that we examined, and appeared only in the later
+  runs. The cause is not established.
 - A box can still have too few frames or labels by the end of a first round of 3 s. The other two then get a private variant, and in the second round it may only align.
 - Without labels, a box whose alignment is withheld learns nothing. In fog, up to a third of the batches align to the stable model's one answer, since that pass is by chance the more confident.
   A first batch of that kind looks like a crowd, and later ones weaken the estimate. Choosing the class mix over the whole window was not tried.

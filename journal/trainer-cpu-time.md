@@ -47,6 +47,6 @@ Most of it is hundreds of small array calls on cold caches, since a step follows
 | Training in the shared snapshot itself; about 7% | A trainer that stops in a step would leave a mixture of two |
 | Several steps in one wake-up | It only changes the metered device, and lets a step see labels from after its start |
 | One fsync less for a stored update, of 10 ms in all at the median | A crash could leave the two copies of its label range different |
-| Opening the upload's connection before the stop; two round trips | Not tried. It must follow the invitation, or five times as many boxes would shake hands |
+| Opening the upload's connection before the stop; two round trips | It gained nothing with emulated boxes |
 
 The time from a box's last step to its upload was not shortened. Here it stores an update in 10 ms and uploads it in 52 ms, at the median. The rest is the planned margin.
