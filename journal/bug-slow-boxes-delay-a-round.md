@@ -8,7 +8,7 @@
 in a tunnel held the round for 15 s, since it might be failing over. That fits both floods, whose logs we do not have.
 
 **Fix.** Once 90% of each group's weight has arrived, the rest get 2 s, or 4 s after a failure, or three quarters of the wait so far in a long flood. A minority of up to 32 uploads with more weight
-gets 10 s, unless updates keep arriving. A queue no longer restarts these timers, and every replica runs them, so a successor does not start again.
+gets 10 s, unless updates keep arriving. A queue no longer restarts these timers, and every replica runs them, so a successor does not start again. The last 1% get a quarter of the wait so far: with 2 s, one flood on a full link counted 297 of 300.
 
 **Cost.** A slow upload that a crash made start again is now late in a large round, and its labels count in the box's next update. A box of 0.4.0 is still waited for.
 

@@ -38,14 +38,14 @@ The changes in turn, one run each. Differences under a second at an MTU of 1,500
 
 ## What failed
 
-- **Batches of up to 2 MB on 6 or 12 connections.** One lossy connection carried about 1 MB/s, so the last batch came up to 1.3 s after both peers had everything. Batches now have 384 kB, on up to 32.
+- **Batches of up to 2 MB on 6 or 12 connections.** One lossy connection carries too little: the last batch came up to 1.2 s after both peers had everything. Batches now have 384 kB, on up to 32.
 - **Collecting a small body in memory** before its one write. It broke the bound on memory while the spool's disk hangs, and a test showed that. It was undone.
 - **A box that opens its connection ahead of the upload.** The median upload of a first round was 1.06 and 1.11 s, against 0.96 and 1.00 without.
 
 ## What stands in the way
 
-- **CPU time.** At 1,500 the three server cores are about 90% busy during the burst, in a flat profile: half is the interpreter, mostly aiohttp, and a tenth is decoding. Separate machines were not measured.
+- **CPU time.** At 1,500 the four cores are about 80% busy in each second of the burst, in a flat profile: half is the interpreter, mostly aiohttp, and a tenth is decoding. Separate machines were not measured.
 - **A fleet's first round** takes up to 1 s longer than its later ones. It is not the boxes' handshakes, and the cause was not found.
 - **The close itself** takes about 0.5 s after the last update: a round trip to list the updates, 0.1 s for the stable model's gate or 0.2 s for each variant, a round trip to store, and two to swap.
-- **After the commit,** half of the boxes have the notice 0.05 s after the first, and the delta after 0.25 s, or 0.5 s at 1,500, where slow start takes four round trips. Lost packets put the 99% at 0.5 to 1.1 s. Nothing was changed there.
+- **After the commit,** half of the boxes have the notice 0.05 s after the first, and the delta after 0.25 s, or 0.5 s at 1,500, probably for slow start. Lost packets put the 99% at 0.5 to 1.1 s. Nothing was changed there.
 - **On a host with 100 boxes** the coordinators' CPU time is periodic: heartbeats, votes, the election and batches of reports. None has over a quarter of the profile. Longer intervals would detect failures later, so they stay.

@@ -162,3 +162,9 @@ def test_boxes_of_0_4_0_that_begin_late_are_no_stragglers(old_count, failure_s):
         c=ScheduledUploads([14] * old_count, start_s=12),
     )
     assert delay_s >= 14
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_last_uploads_of_a_long_flood_outlast_their_retransmission_timeouts(count):
+    times_s = [index / 10 for index in range(300 - count)] + [35] * count
+    assert measure_close_delay_s(b=ScheduledUploads(times_s)) >= 35

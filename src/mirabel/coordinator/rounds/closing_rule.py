@@ -43,7 +43,8 @@ RETRY_FACTOR = 2.0
 # For this long after a round's first failure, a slow upload may be a box's second transfer.
 RESEND_DURATION_S = 45.0
 STALL_TIMEOUT_MIN_S = 1.0
-# Overloaded senders pause together, so a stall must also last this part of the wait so far.
+# Overloaded senders pause together, and a full link backs TCP off. So a stall or a grace period
+# also lasts this part of the wait so far.
 STALL_WAIT_FRACTION = 0.25
 STALL_TIMEOUT_MAX_S = 10.0
 BACKLOG_DURATION_MIN_S = 0.1
@@ -213,15 +214,16 @@ class ClosingRule:
             counts.popleft()
         # Where nearly every update has arrived, a box that has not begun has dropped out.
         awaited_ids = uploading_ids if _is_small_part(len(missing_ids), held_count) else missing_ids
+        grace_s = max(self._grace_s, STALL_WAIT_FRACTION * waited_s)
         if compute_missing_fraction(expected, awaited_ids, held_count) > MISSING_FRACTION_MAX:
             self._tail_start_s = self._tail_end_s = math.inf
         else:
             fraction = compute_missing_fraction(expected, missing_ids, held_count)
             wait_s = TAIL_WAIT_FRACTION * waited_s * (fraction > LATER_MISSING_FRACTION_MAX)
             self._tail_start_s = min(self._tail_start_s, waited_s)
-            self._tail_end_s = min(self._tail_end_s, waited_s + max(wait_s, self._grace_s))
+            self._tail_end_s = min(self._tail_end_s, waited_s + max(wait_s, grace_s))
         is_few = len(missing_ids) <= MISSING_COUNT_MAX
-        self._few_end_s = min(self._few_end_s, waited_s + self._grace_s) if is_few else math.inf
+        self._few_end_s = min(self._few_end_s, waited_s + grace_s) if is_few else math.inf
 
     def _has_only_stragglers(
         self,
