@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import select
 import time
 
 
@@ -25,3 +26,10 @@ async def wait_until_async(condition, timeout_s=20.0):
             if result:
                 return result
             await asyncio.sleep(0.01)
+
+
+def is_ready(file, timeout_s=0.0, event_mask=select.POLLIN):
+    """Unlike `select.select`, this accepts a descriptor above 1,023, as a long test run has."""
+    poller = select.poll()
+    poller.register(file, event_mask)
+    return bool(poller.poll(1000 * timeout_s))

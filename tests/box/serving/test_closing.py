@@ -6,6 +6,7 @@ import signal
 import time
 
 from tests.support.serving import create_images, encode_inference, run_server_process
+from tests.support.waiting import is_ready
 
 REQUEST = encode_inference(create_images(1))
 
@@ -72,7 +73,7 @@ def test_pipeline_that_crosses_the_close_of_a_draining_box_gets_all_replies(tmp_
         client = server.connect()
         client.send_request(REQUEST)
         os.kill(server.pid, signal.SIGTERM)
-        assert select.select([client.socket], [], [], 10)[0]
+        assert is_ready(client.socket, 10)
         client.socket.sendall(REQUEST * 3)
         assert [client.read_reply().status for _ in range(3)] == [503] * 3
         client.close()

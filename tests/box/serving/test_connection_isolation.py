@@ -37,7 +37,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
-from tests.support.waiting import wait_until
+from tests.support.waiting import is_ready, wait_until
 
 INFERENCE = encode_inference(create_images(1))
 REQUEST = encode_request("/")
@@ -185,7 +185,7 @@ def test_buffered_requests_wait_while_replies_are_unread_and_none_is_lost(create
     local.run_loop()
     assert handler.call_count == 1
     received_bytes = 0
-    while select.select([client], [], [], 0)[0]:
+    while is_ready(client):
         received_bytes += len(client.recv(1 << 20))
         local.run_loop(3)
     assert received_bytes == 10 * len(LARGE_REPLY)

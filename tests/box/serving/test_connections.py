@@ -27,7 +27,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
-from tests.support.waiting import wait_until
+from tests.support.waiting import is_ready, wait_until
 
 IMAGE = create_images(1)
 LIVE = encode_request("/v2/health/live")
@@ -155,7 +155,7 @@ def send_until_blocked(server, client, request):
     client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
     pending, sent_bytes, offered = b"", 0, None
     while offered != (offered := server.shared_state.offered[0]):
-        while select.select([], [client.socket], [], 0.3)[1]:
+        while is_ready(client.socket, 0.3, select.POLLOUT):
             pending = pending or request * 100
             count = client.socket.send(pending)
             pending, sent_bytes = pending[count:], sent_bytes + count
@@ -222,7 +222,7 @@ def test_slow_and_idle_clients_are_disconnected(tmp_path):
         idle, slow = server.connect(), server.connect()
         for byte in LIVE[:-1]:
             slow.socket.send(bytes([byte]))
-            if select.select([slow.socket], [], [], 0.05)[0]:
+            if is_ready(slow.socket, 0.05):
                 break
         assert slow.read_reply().status == 408
         assert idle.read_reply().status == 503

@@ -3,7 +3,6 @@
 import errno
 import mmap
 import os
-import select
 import signal
 import stat
 import time
@@ -20,7 +19,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
-from tests.support.waiting import wait_until
+from tests.support.waiting import is_ready, wait_until
 
 ACCEPTED, UNKNOWN = {"accepted": 1, "unknown": 0}, {"accepted": 0, "unknown": 1}
 
@@ -153,7 +152,7 @@ def test_disk_that_stalls_for_9_s_only_delays_a_label(tmp_path, disk):
         disk.state["is_hung"] = True
         client = server.connect()
         client.socket.sendall(encode_label("a"))
-        select.select([client.socket], [], [], 9)
+        is_ready(client.socket, 9)
         disk.state["is_hung"] = False
         assert client.read_reply().document == ACCEPTED
 

@@ -1,4 +1,3 @@
-import select
 import time
 
 import msgspec
@@ -14,7 +13,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
-from tests.support.waiting import wait_until
+from tests.support.waiting import is_ready, wait_until
 
 
 def post_labels(server, *entries, headers=()):
@@ -240,7 +239,7 @@ def test_server_wakes_the_agent_only_for_errors_that_have_no_alarm(tmp_path, is_
         answers = server.predict_probabilities(1, images).argmax(1)
         labels = (answers == 0).astype(int) if is_wrong else answers
         assert post_labels(server, ("frames", labels.tolist())).document["accepted"] == 1
-        is_woken = bool(select.select([state.agent_descriptor], [], [], 0)[0])
+        is_woken = is_ready(state.agent_descriptor)
         assert is_woken == (is_wrong and not is_alarmed)
 
 
