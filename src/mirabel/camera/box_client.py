@@ -116,8 +116,11 @@ class BoxClient:
                 if self._context
                 else http.client.HTTPConnection(*address, timeout=self._timeout_s)
             )
-        elif connection.sock and select.select([connection.sock], [], [], 0)[0]:
-            connection.close()  # the box has closed it since, with a 503 that is for no request
+        elif connection.sock:
+            poller = select.poll()
+            poller.register(connection.sock, select.POLLIN)
+            if poller.poll(0):
+                connection.close()  # the box has closed it since, with a 503 that is for no request
         return connection
 
 
