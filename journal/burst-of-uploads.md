@@ -23,6 +23,8 @@ Seconds, for each round of one run. Every round counted every update.
 | --- | --- | --- | --- | --- |
 | 60,000 | 0.5.0 | 1.5, 1.2, 1.5 | 3.2, 4.3, 4.0 | 9.6, 9.7, 9.5 |
 | 60,000 | Now | 1.2, 0.7, 0.6 | 2.2, 1.1, 1.1 | 7.1, 5.7, 5.7 |
+| 60,000 | 0.5.0, again | 2.0, 1.3, 1.4 | 3.9, 3.7, 3.0 | 11.4, 8.7, 9.3 |
+| 60,000 | Now, again | 1.0, 0.5, 0.5 | 1.5, 1.4, 1.7 | 5.8, 5.4, 5.2 |
 | 1,500 | 0.5.0 | 2.0, 2.3, 2.4 | 4.9, 5.9, 5.3 | 12.5, 14.2, 14.2 |
 | 1,500 | Now | 2.4, 2.1, 2.1 | 4.6, 4.3, 3.0 | 10.6, 10.2, 9.5 |
 
