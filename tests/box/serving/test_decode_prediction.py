@@ -1,10 +1,13 @@
 import contextlib
+import io
+import itertools
 import struct
 import time
 import zlib
 
 import numpy as np
 import pytest
+from PIL import Image
 
 from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.inputs import get_cpu_slowdown
@@ -66,3 +69,31 @@ def test_png_with_a_little_padding_is_decoded():
     images = EncodedImages((28, 28))
     images.add_file(encode_padded_png(28, 10))
     assert images.decode_rows() == bytes(28 * 28)
+
+
+def create_noisy_images():
+    output, images = io.BytesIO(), EncodedImages((28, 28))
+    pixels = np.random.default_rng(0).integers(0, 32, (480, 640, 3), np.uint8)
+    Image.fromarray(pixels).save(output, "PNG")
+    images.add_file(output.getvalue())
+    return images
+
+
+def test_ordinary_png_is_decoded_after_the_cpu_slows_down(monkeypatch):
+    images, get_thread_time = create_noisy_images(), time.thread_time
+    expected = images.decode_rows()
+    get_cpu_slowdown()
+    monkeypatch.setattr(time, "thread_time", lambda: 30 * get_thread_time())
+    assert images.decode_rows() == expected
+
+
+def test_ordinary_png_is_decoded_although_the_host_stalls_repeatedly(monkeypatch):
+    images, get_thread_time = create_noisy_images(), time.thread_time
+    expected, call_counts = images.decode_rows(), itertools.count()
+    get_cpu_slowdown()
+
+    def get_stalled_time():
+        return get_thread_time() + 0.1 * min(next(call_counts) // 8, 4)
+
+    monkeypatch.setattr(time, "thread_time", get_stalled_time)
+    assert images.decode_rows() == expected

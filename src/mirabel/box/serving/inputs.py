@@ -4,7 +4,6 @@ import functools
 import math
 import re
 import time
-import timeit
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
@@ -50,11 +49,22 @@ def get_cpu_slowdown() -> float:
     return _measure_scan_duration_per_byte() / _REFERENCE_SCAN_S_PER_BYTE
 
 
+def measure_present_slowdown() -> float:
+    """As `get_cpu_slowdown`, with the present clock rate and interruptions. It takes about 1 ms."""
+    return sorted(_time_scan() for _ in range(3))[1] / _REFERENCE_SCAN_S_PER_BYTE
+
+
 @functools.cache
 def _measure_scan_duration_per_byte() -> float:
+    return min(_time_scan() for _ in range(3))
+
+
+def _time_scan() -> float:
+    """Return the CPU time for each byte, with a margin."""
     text = b"[%b0]" % (b"[[[[[[0]]]]]]," * 4096)  # nesting is the slowest to scan
-    scan = functools.partial(msgspec.json.decode, text, type=msgspec.Raw)
-    return 1.5 * min(timeit.repeat(scan, timer=time.thread_time, repeat=3, number=1)) / len(text)
+    start_s = time.thread_time()
+    msgspec.json.decode(text, type=msgspec.Raw)
+    return 1.5 * (time.thread_time() - start_s) / len(text)
 
 
 def check_inputs(inputs: Body, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Body:
