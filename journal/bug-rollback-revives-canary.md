@@ -8,6 +8,4 @@
 
 **Fix.** It keeps a canary only if that is still the current one. The promise check expects the same.
 
-**What remains.** A restore from a backup that is older than the abort still has the canary.
-
 **Test.** `test_rollback_keeps_a_canary_with_a_tag_but_revives_none`.

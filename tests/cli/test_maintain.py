@@ -48,7 +48,7 @@ def test_restore_keeps_weights_and_revocations_and_reuses_no_number(tmp_path, co
         client.revoke_box("revoked")
         weights = client.download_model(client.roll_back(1).model.version)
         invoke_command("backup", backup_file, "--data-dir", tmp_path)
-        last_state = client.roll_back(1)
+        last_state = client.roll_back(2)
         with pytest.raises(InputError, match="is not empty"):
             invoke_command(*RESTORE, backup_file, "--data-dir", tmp_path)
     data_directory.rename(tmp_path / "old-data")

@@ -7,7 +7,6 @@ import pytest
 from benchmarks.rounds.rollouts import Case, simulate_rollout
 from mirabel.cluster.backups import write_backup
 from tests.coordinator.api.conftest import replica  # noqa: F401
-from tests.coordinator.api.test_publishing import run_command
 from tests.coordinator.api.test_rollouts import boxes, start_rollout  # noqa: F401
 from tests.support.coordinators import restore_replica
 from tests.support.known_issues import mark_known_issue
@@ -18,8 +17,8 @@ def generate_outcomes(canary, disturbance, box_count=4):
     return (simulate_rollout(case, seed) for seed in range(1000, 1030))
 
 
-@mark_known_issue("the fleet's directory keeps no record of `rollout abort`")
-async def test_restore_does_not_revive_a_canary_that_was_withdrawn_after_the_backup(
+@mark_known_issue("the fleet's directory records only the commands that ran with it")
+async def test_restore_does_not_revive_a_canary_that_was_withdrawn_with_no_record(
     replica,  # noqa: F811
     boxes,  # noqa: F811
     tmp_path,
@@ -28,7 +27,7 @@ async def test_restore_does_not_revive_a_canary_that_was_withdrawn_after_the_bac
     if not await boxes.send_reports():
         pytest.fail("no box is assigned the canary")
     await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
-    await run_command(replica, "rollout", "abort")
+    await asyncio.to_thread(replica.operator.send_with_failover, "POST", "/v1/admin/rollout/abort")
     await restore_replica(replica, tmp_path / "backup.zip")
     assert await boxes.send_reports() == set()
 

@@ -26,6 +26,7 @@ from mirabel.cluster.operator_client import (
     create_replica_client,
 )
 from mirabel.cluster.retired_keys import check_backup_keys, check_retired_keys, read_key_ids
+from mirabel.cluster.withdrawals import apply_withdrawals
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
@@ -38,6 +39,7 @@ from mirabel.coordinator.fleet.access import (
 )
 from mirabel.coordinator.fleet.join_tokens import TOKENS_PREFIX
 from mirabel.coordinator.fleet.registry import BoxEntry, BoxSnapshot
+from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import format_time
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.rounds.commands import CommandRefusedError
@@ -202,8 +204,10 @@ def prepare_restore(
         index = _apply_box_intents(intents, index, first_version)
         index = _merge_join_tokens(records, index, max(previous, index.fleet_revision[0]))
         index = _merge_small_steps(first_config, records, index)
+        index = apply_withdrawals(records, backup, index, blobs := NewBlobs(first_version))
+        index = replace(index, restored_at=format_time(datetime.now(UTC)))
         with open_replacement(first_file, mode=0o600) as file:
-            backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
+            backup.write_copy(file, index, blobs.contents)
     for path in other_files:
         with first_file.open("rb") as source, open_replacement(path, mode=0o600) as file:
             shutil.copyfileobj(source, file)

@@ -57,6 +57,13 @@ class ChangeRecords:
             self.write_token(token_id, token)
         for token_id, version in other.read_token_revocations(max(numbers)).items():
             self.write_token_revocation(token_id, version)
+        for version, target_version in other.read_rollbacks().items():
+            if not is_drill or version < restored_version:
+                self.write_rollback(version, target_version)
+        if (version := other.read_canary_end_version()) and (
+            not is_drill or version < restored_version
+        ):
+            self.write_canary_end_version(version)
         if tasks := other.read_tasks():
             self.write_tasks(tasks)
         if (time_s := other.read_small_steps_time_s()) > self.read_small_steps_time_s():
@@ -131,6 +138,21 @@ class ChangeRecords:
     def read_restored_version(self) -> int:
         """Return the highest first version of the imported directories' restores."""
         return read_record(self._directory / "restored-version", int) or 0
+
+    def write_rollback(self, version: int, target_version: int) -> None:
+        """`version` has the models of `target_version`."""
+        _write_json(self._directory / "rollbacks" / str(version), (version, target_version))
+
+    def read_rollbacks(self) -> dict[int, int]:
+        return dict(_read_directory(self._directory / "rollbacks", tuple[int, int]).values())
+
+    def write_canary_end_version(self, version: int) -> None:
+        """No canary of a version before `version` may be served again."""
+        with self._lock_records():
+            _advance_generation(self._directory / "canary-end-version", version)
+
+    def read_canary_end_version(self) -> int:
+        return read_record(self._directory / "canary-end-version", int) or 0
 
     def write_small_steps(self, is_shared: bool) -> None:
         _write_json(self._directory / "shares-small-steps", is_shared)

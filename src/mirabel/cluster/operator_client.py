@@ -296,7 +296,19 @@ class OperatorClient:
         query = ["accept_small_steps=true"] * accept_small_steps + ["force=true"] * force
         path = f"/v1/admin/rollback/{version}?{'&'.join(query)}".rstrip("?")
         reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
-        return msgspec.json.decode(reply, type=FleetState)
+        state = msgspec.json.decode(reply, type=FleetState)
+        with warn_if_unrecorded("the models"):
+            # A round may have been committed before the reply.
+            rollback_version = state.model.command_version or state.model.version
+            self._records.write_rollback(rollback_version, version)
+        self.record_canary_end(state.model)
+        return state
+
+    def record_canary_end(self, model: ModelPointer) -> None:
+        """Keep every canary before that of `model`, if it has one, out of a later restore."""
+        versions = (item.created_version for item in model.variants if item.canary)
+        with warn_if_unrecorded("the canary"):
+            self._records.write_canary_end_version(next(versions, model.version))
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""

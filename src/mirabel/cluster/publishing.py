@@ -50,8 +50,9 @@ def publish_model(
         query += f"&{urlencode({'canary': canary_tag})}"
     if stages is not None:
         query += f"&{urlencode({'stages': stages})}"
-    reply = client.publish_content(content, query)
-    return msgspec.json.decode(reply, type=Publication)
+    publication = msgspec.json.decode(client.publish_content(content, query), type=Publication)
+    client.record_canary_end(publication.fleet.model)
+    return publication
 
 
 def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
@@ -64,7 +65,10 @@ def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
 
 def change_rollout(client: OperatorClient, action: Literal["advance", "abort"]) -> FleetState:
     reply = client.send_with_failover("POST", f"/v1/admin/rollout/{action}", None, REPLY_TIMEOUT_S)
-    return msgspec.json.decode(reply, type=FleetState)
+    state = msgspec.json.decode(reply, type=FleetState)
+    if action == "abort":
+        client.record_canary_end(state.model)
+    return state
 
 
 def replace_gate_data(

@@ -1,6 +1,6 @@
 """What a rollback or a publish does to a version's variants and to the fleet's tasks."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from itertools import zip_longest
 from typing import NamedTuple
 
@@ -34,6 +34,22 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
     """
     identities = {(item.variant, item.created_version) for item in current.variants}
     variants = tuple(
+        item
+        for item in old.variants
+        if item.canary_tag != ROLLOUT_TAG
+        if item.canary_tag is None or (item.variant, item.created_version) in identities
+    )
+    return renew_table(replace(old, variants=variants), version, identities)
+
+
+def renew_table(
+    old: VariantTable, version: int, identities: Collection[tuple[int, int]] = ()
+) -> VariantTable:
+    """Return `old` as the table of `version`. Only the variants in `identities` are not new.
+
+    An identity is a variant's number and its `created_version`.
+    """
+    variants = tuple(
         replace(
             item,
             # A box must not mistake it for the variant that has its number now.
@@ -47,8 +63,6 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
             origin=None,  # a later `created_version` could link it to another variant
         )
         for item in old.variants
-        if item.canary_tag != ROLLOUT_TAG
-        if item.canary_tag is None or (item.variant, item.created_version) in identities
     )
     if (reference := old.gate_reference) is not None:
         reference = replace(

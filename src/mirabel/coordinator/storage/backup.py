@@ -9,6 +9,7 @@ import logging
 import os
 import zipfile
 import zlib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import BinaryIO, Literal, Self
 
@@ -25,11 +26,10 @@ from mirabel.coordinator.fleet.registry import REGISTRY_PREFIX, BoxEntry, FleetR
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.publishing import restore_table
+from mirabel.coordinator.protocol.publishing import renew_table
 from mirabel.coordinator.protocol.records import Catalog, Head, VersionDetails
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.learning.exchange.variants import VariantTable
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import DeployedKeys
@@ -58,7 +58,7 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     last_reports: bytes = b""  # the content of a replica's file of that name
     keys: DeployedKeys = DeployedKeys((), ())  # of the replica that made it
     lost_files: tuple[str, ...] = ()  # no replica had them, so `catalog` omits them
-    lost_version: int = 0  # the current one, if `head` has an earlier one since no replica had it
+    lost_version: int = 0  # the current one, if `head` has an earlier one: lost or rolled back
     restored_at: str | None = (
         None  # as `Manifest.decided_at`; only in the copy that `restore` makes
     )
@@ -100,12 +100,15 @@ class BackupReader:
             raise InputError(f"{self._path}: {key.file_name} does not match its digest")
         return content
 
-    def write_copy(self, file: BinaryIO, index: BackupIndex) -> None:
+    def write_copy(
+        self, file: BinaryIO, index: BackupIndex, new_blobs: Mapping[BlobKey, bytes]
+    ) -> None:
         """Write this backup with another index, verifying every blob."""
+        keys = [*self.index.catalog.list_keys(), *index.head.current.list_keys()]
         with zipfile.ZipFile(file, "w") as archive:
             write_index(archive, index)
-            for key in dict.fromkeys(self.index.catalog.list_keys()):
-                write_blob(archive, key, self.read_blob(key))
+            for key in dict.fromkeys(keys):
+                write_blob(archive, key, new_blobs.get(key) or self.read_blob(key))
 
     def check_first_version(self, first_version: int) -> None:
         if first_version <= self.index.highest_number:
@@ -178,7 +181,7 @@ def _plan_restore(
     if old.details:
         details = msgspec.json.decode(backup.read_blob(old.details), type=VersionDetails)
         # A later version may have given any variant's number to another one.
-        table = restore_table(details.table, VariantTable(), number)
+        table = renew_table(details.table, number)
         content = msgspec.json.encode(replace(details, table=table), order="deterministic")
         version = replace(
             version,

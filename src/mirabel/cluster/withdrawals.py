@@ -1,0 +1,76 @@
+"""Repeats in a restore each rollback, and each end of a canary, that followed the backup."""
+
+import logging
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.cluster.change_records import ChangeRecords
+from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.protocol.publishing import end_rollout, remove_canary
+from mirabel.coordinator.protocol.records import StoredVersion, VersionDetails
+from mirabel.coordinator.storage.backup import BackupIndex, BackupReader
+
+logger = logging.getLogger(__name__)
+
+
+def apply_withdrawals(
+    records: ChangeRecords, backup: BackupReader, index: BackupIndex, blobs: NewBlobs
+) -> BackupIndex:
+    """Change only the head, so that `rollback` can still reach every version of the backup."""
+    saved = current = index.head.current
+    if target := find_rollback_target(records.read_rollbacks(), saved.version):
+        first, *others = index.catalog.versions
+        current = next((item for item in reversed(others) if item.version <= target), first)
+    if current.version != saved.version:
+        logger.warning(
+            "A rollback to version %d followed the backup, so the fleet gets the models of "
+            "version %d, not %d",
+            target,
+            current.version,
+            saved.version,
+        )
+    canary_version = _find_canary_version(current)
+    if canary_version and (
+        canary_version != _find_canary_version(saved)
+        or saved.version < records.read_canary_end_version()
+    ):
+        logger.warning("The canary of version %d has ended, so it is not restored", canary_version)
+        current = _remove_stored_canary(backup, current, blobs)
+    if current.version == saved.version and current.has_canary == saved.has_canary:
+        return index
+    rollout = end_rollout(index.head.rollout, "aborted", "the operator ended it after the backup")
+    return replace(
+        index,
+        head=replace(index.head, current=current, rollout=rollout),
+        lost_version=max(index.lost_version, saved.version),
+    )
+
+
+def find_rollback_target(rollbacks: Mapping[int, int], saved_version: int) -> int | None:
+    """Return the version from which the fleet's last models descend, if it was rolled back.
+
+    `rollbacks` has each one's target by the version that it committed. A rollback that a later one
+    went behind has no effect.
+    """
+    target = None
+    for version in sorted(rollbacks, reverse=True):
+        if saved_version < version and (target is None or version <= target):
+            target = rollbacks[version]
+    return target
+
+
+def _find_canary_version(version: StoredVersion) -> int | None:
+    return next((item.created_version for item in version.variants if item.canary_tag), None)
+
+
+def _remove_stored_canary(
+    backup: BackupReader, version: StoredVersion, blobs: NewBlobs
+) -> StoredVersion:
+    if version.details:
+        details = msgspec.json.decode(backup.read_blob(version.details), type=VersionDetails)
+        details = replace(details, table=remove_canary(details.table))
+        content = msgspec.json.encode(details, order="deterministic")
+        version = replace(version, details=blobs.add_blob("details", content))
+    return replace(version, variants=tuple(x for x in version.variants if not x.canary_tag))

@@ -1,0 +1,120 @@
+"""A restore serves no model that a command withdrew after the backup."""
+
+import asyncio
+import random
+import shutil
+
+import pytest
+
+from mirabel.cluster.backups import import_records, write_backup
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.withdrawals import find_rollback_target
+from tests.coordinator.api.test_publishing import (
+    commit_updates,
+    create_three_updates,
+    run_command,
+    write_model,
+)
+from tests.coordinator.api.test_rollouts import boxes, start_rollout  # noqa: F401
+from tests.support.coordinators import restore_replica
+
+
+async def save_backup(replica):
+    await asyncio.to_thread(write_backup, replica.operator, path := replica.layout.directory / "b")
+    return path
+
+
+async def restore_and_resume(replica, path, first_version=None):
+    await restore_replica(replica, path, first_version)
+    return await asyncio.to_thread(replica.operator.resume_fleet)
+
+
+async def commit_round(replica):
+    manifest = await commit_updates(replica, create_three_updates(replica.model))
+    assert manifest.status == "committed"
+    return manifest
+
+
+async def test_restore_does_not_revive_a_canary_that_was_withdrawn_after_the_backup(
+    replica,
+    boxes,  # noqa: F811
+):
+    await start_rollout(replica, "50%,100%")
+    assert await boxes.send_reports()
+    path = await save_backup(replica)
+    await run_command(replica, "rollout", "abort")
+    await restore_replica(replica, path)
+    assert await boxes.send_reports() == set()
+
+
+@pytest.mark.parametrize("canary", [("--stages", "50%,100%"), ("--canary", "group=a")])
+@pytest.mark.parametrize("command", ["abort", "rollback", "publish", None])
+async def test_only_a_canary_that_has_not_ended_outlives_a_restore(
+    replica,
+    boxes,  # noqa: F811
+    canary,
+    command,
+):
+    model_file = write_model(replica, "next")[1]
+    await run_command(replica, "publish", model_file, *canary)
+    await run_command(replica, "rollout", "abort")  # of an earlier canary
+    await run_command(replica, "publish", model_file, *canary)
+    digest = (await commit_round(replica)).model_digest
+    path = await save_backup(replica)
+    if command:
+        arguments = {
+            "abort": ("rollout", "abort"),
+            "rollback": ("rollback", "3"),
+            "publish": ("publish", model_file),
+        }
+        await run_command(replica, *arguments[command])
+    copy = replica.layout.get_config_file("coordinator-0").with_name("backup.zip")
+    for backup_file, first_version in ((path, 1000), (copy, 2000)):
+        state = await restore_and_resume(replica, backup_file, first_version)
+        assert (state.model.digest == digest) == (command != "rollback")
+        is_running = bool(state.rollout and state.rollout.is_running)
+        assert is_running == (command is None and canary[0] == "--stages")
+        assert len(state.model.variants) == (command is None)
+        assert len((await commit_round(replica)).variants) == (command is None)
+
+
+@pytest.mark.parametrize(
+    ("targets", "expected_version"), [((2,), 2), ((1, 3), 3), ((2, 1), 1), ((4,), 3), ((2, 5), 2)]
+)
+async def test_restore_repeats_later_rollbacks(replica, targets, expected_version):
+    digests = {1: (await asyncio.to_thread(replica.operator.resume_fleet)).model.digest}
+    for version in (2, 3):
+        digests[version] = (await commit_round(replica)).model_digest
+    path = await save_backup(replica)
+    await commit_round(replica)
+    for target in targets:
+        await run_command(replica, "rollback", str(target))
+    assert (await restore_and_resume(replica, path)).model.digest == digests[expected_version]
+    await commit_round(replica)
+    assert (await run_command(replica, "rollback", "3"))["model"]["digest"] == digests[3]
+
+
+async def test_restore_repeats_the_rollback_of_another_directory(replica, tmp_path):
+    await run_command(replica, "publish", write_model(replica, "next")[1])
+    path, other = await save_backup(replica), FleetLayout(tmp_path / "copy")
+    source = replica.layout.operator_config_file.parent
+    shutil.copytree(source, other.operator_config_file.parent)
+    state = await asyncio.to_thread(OperatorClient(other.operator_config_file).roll_back, 1)
+    import_records(replica.layout, other, path)
+    assert (await restore_and_resume(replica, path)).model.digest == state.model.digest
+
+
+def test_restored_version_is_the_newest_saved_ancestor_of_the_last_one():
+    for seed in range(300):
+        generator, parents, rollbacks = random.Random(seed), {}, {}
+        for version in range(2, 20):
+            parents[version] = version - 1
+            if generator.random() < 0.25:
+                parents[version] = rollbacks[version] = generator.randrange(1, version)
+        for saved_version in range(1, 20):
+            ancestor = 19
+            while ancestor > saved_version:
+                ancestor = parents[ancestor]
+            target = find_rollback_target(rollbacks, saved_version) or saved_version
+            assert min(target, saved_version) == ancestor
