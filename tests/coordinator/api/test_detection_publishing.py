@@ -1,13 +1,14 @@
 """A box of an earlier release cannot load a detection task, and would not serve after a restart."""
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.common.errors import OperationError
 from mirabel.learning.model.model import load_model
 from tests.coordinator.api.test_base_weights import send_report
 from tests.coordinator.api.test_publishing import run_command
 from tests.support.coordinators import run_embedded_replica
-from tests.support.detection import SPEC
+from tests.support.detection import HEIGHT, SPEC, WIDTH
 
 
 async def test_detection_task_needs_force_only_if_an_old_box_would_get_it(tmp_path):
@@ -60,3 +61,15 @@ async def test_no_tag_gives_an_old_box_a_detection_canary(tmp_path):
                 await run_command(replica, *command, "depot=north")
         await run_command(replica, "tag", "box-b", "depot=south")
         await run_command(replica, "tag", "box-a", "depot=north")
+
+
+@pytest.mark.parametrize("shape", [(WIDTH, HEIGHT, 3), (2 * HEIGHT, 2 * WIDTH, 3)])
+async def test_publish_refuses_a_feature_map_of_another_image_size(tmp_path, shape):
+    """The file is what `fit --image-size` of 0.5.0 wrote."""
+    stale = load_model(replace(load_model(SPEC).spec, input_shape=shape))
+    (path := tmp_path / "model").write_bytes(stale.serialize(stale.initialize_weights(1)))
+    spec = replace(SPEC, input_shape=shape, tasks=SPEC.tasks[:1])
+    async with run_embedded_replica(tmp_path, spec=spec) as replica:
+        for options in ((), ("--force",), ("--canary", "depot=north")):
+            with pytest.raises(OperationError, match="fitted for a feature map of"):
+                await run_command(replica, "publish", path, *options)

@@ -137,6 +137,7 @@ class ModelAggregator:
         model = self._model.read_architecture(content)
         weights = model.deserialize(content)
         with self._gate_lock:
+            _check_feature_map(model)
             architecture = Architecture(self.read_architecture(content).tasks)
             data = self._load_closer(architecture, base.known_tasks).gate.get_data()
         if CERTIFICATE not in weights:
@@ -167,6 +168,7 @@ class ModelAggregator:
         model = self.get_model(*architecture)
         weights = files.decode_weights(model)
         with self._gate_lock:
+            _check_feature_map(model)
             verdict = self._load_closer(architecture, base.known_tasks).gate.check_finite(weights)
             if verdict.defect:
                 raise InvalidModelError(f"the model cannot serve: {verdict.defect}")
@@ -282,3 +284,14 @@ class ModelAggregator:
         except InputError as error:
             name = f"validation_file = '{path}'" if is_configured else "the gate's data"
             raise InputError(str(error).replace(str(path), name)) from None
+
+
+def _check_feature_map(model: Model) -> None:
+    """With as many cells in another shape, a detection head would misplace its boxes silently."""
+    stored, actual = model.spec.feature_map, model.measure_feature_map()
+    if stored and actual and stored != actual:
+        raise InvalidModelError(
+            f"the detection head was fitted for a feature map of {list(stored.shape)}, but inputs "
+            f"of {list(model.spec.input_shape)} give {list(actual.shape)}; fit it again with "
+            "`mirabel fit --weights FILE` and a --dataset of its boxes"
+        )
