@@ -14,7 +14,7 @@ answers as a lost disk. `metadata.copy` and the second record get no spare name,
 On ext4, each of 15 inodes of one replica was then damaged in turn, and all three were restarted. The other two always committed. In ten cases the damaged replica
 repaired itself. For `metadata.copy`, `progress`, `blobs/`, `etcd/` and `etcd-wal/` it waits, and names the file.
 
-**What remains.** A flip that turns the number in `FORMAT` into another digit looks like a later release. The replica exits, and names both remedies.
+A flip can also turn the number in `FORMAT` into another digit, which looked like a later release. The five digits that are one bit away from 1 or 4 are now reserved, and count as damage.
 
 **Cost.** One `stat` for each blob that is written, and for each probe of the disk.
 

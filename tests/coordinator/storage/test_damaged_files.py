@@ -5,9 +5,10 @@ import os
 import pytest
 
 from mirabel.common.errors import OperationError
+from mirabel.common.files import RAISED_DIRECTORY_FORMAT
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.storage.blobs import BlobKey, BlobStore
-from mirabel.coordinator.storage.data_directory import open_replica_directory
+from mirabel.coordinator.storage.data_directory import FORMAT_VERSION, open_replica_directory
 from mirabel.coordinator.storage.disk import DirectoryDisk, clear_path
 from mirabel.coordinator.storage.spool import UploadSpool
 from tests.support.device_damage import damage_inode
@@ -27,6 +28,16 @@ def test_damaged_format_file_is_rewritten(data_dir, content):
     (data_dir / "FORMAT").write_bytes(content)
     os.close(open_replica_directory(data_dir))
     assert (data_dir / "FORMAT").read_bytes() == FORMAT
+
+
+@pytest.mark.parametrize("version", [FORMAT_VERSION, RAISED_DIRECTORY_FORMAT])
+def test_replica_starts_with_any_flipped_bit_in_its_format_file(data_dir, version):
+    intact = b"mirabel-coordinator %d\n" % version
+    for bit_index in range(8 * len(intact)):
+        content = (int.from_bytes(intact) ^ 1 << bit_index).to_bytes(len(intact))
+        (data_dir / "FORMAT").write_bytes(content)
+        os.close(open_replica_directory(data_dir))
+        assert (data_dir / "FORMAT").read_bytes().strip() in (intact.strip(), FORMAT.strip())
 
 
 def test_format_file_of_another_program_or_a_later_release_is_kept(data_dir):
