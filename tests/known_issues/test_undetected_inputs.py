@@ -7,14 +7,11 @@ import torch
 
 from mirabel.common.errors import InputError
 from mirabel.learning.fitting.anchoring import anchor_model
-from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
 from mirabel.learning.model import scales
 from mirabel.learning.model.model import Model
 from mirabel.learning.runtime import torch_scales
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
-from tests.learning.test_ambiguous_datasets import write_comparing_model
 from tests.learning.test_hidden_control_flow import INPUTS, create_backbone
-from tests.learning.test_mask_columns import read_column
 from tests.support.known_issues import mark_known_issue
 from tests.support.scales import SCALES_POLICY, create_frames, create_spec
 
@@ -61,26 +58,3 @@ def test_pass_that_is_imprecise_in_bfloat16_runs_in_float32(monkeypatch):
     expected = compute_features(has_bfloat16=False)
     error = np.linalg.norm(compute_features(has_bfloat16=True) - expected)
     assert error / np.linalg.norm(expected) < 0.05
-
-
-@mark_known_issue("the trial conversion to UINT8 clips standardised pixels, so FP32 seems better")
-def test_standardised_floats_do_not_confirm_a_datatype(tmp_path):
-    write_comparing_model(tmp_path / "model")
-    pixels = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(np.float32)
-    inputs = (pixels - pixels.mean()) / pixels.std()
-    labels = (inputs[:, 0, 1] > inputs[:, 0, 0]).astype(int)
-    np.savez(tmp_path / "data.npz", inputs=inputs, labels_door=labels, labels_ramp=labels)
-    sources = ModelSources(weights_file=tmp_path / "model", dataset=tmp_path / "data.npz")
-    message = ""
-    try:
-        read_model_inputs(sources)
-    except InputError as error:
-        message = str(error)
-    assert "does not state whether its input is UINT8" in message
-
-
-@mark_known_issue("lists of different lengths are read as sets of class names")
-def test_masks_in_words_of_different_lengths_do_not_become_class_names(tmp_path):
-    with contextlib.suppress(InputError):  # a refusal is right too
-        class_names, _ = read_column(tmp_path, "ja;nein;nein", "nein;ja", "nein;nein;ja")
-        assert "nein" not in class_names

@@ -277,3 +277,15 @@ def test_floats_on_another_scale_do_not_confirm_a_datatype(tmp_path, scale):
     sources = ModelSources(weights_file=tmp_path / "model", dataset=tmp_path / "data.npz")
     with pytest.raises(InputError, match="does not state whether its input is UINT8"):
         read_model_inputs(sources)
+
+
+@pytest.mark.parametrize(("mean", "deviation"), [(127.5, 73.9), (127.5, 127.5), (110, 1), (33, 78)])
+def test_standardised_floats_do_not_confirm_a_datatype(tmp_path, mean, deviation):
+    write_comparing_model(tmp_path / "model")
+    pixels = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(np.float32)
+    inputs = (pixels - mean) / deviation
+    labels = (inputs[:, 0, 1] > inputs[:, 0, 0]).astype(int)
+    np.savez(tmp_path / "data.npz", inputs=inputs, labels_door=labels, labels_ramp=labels)
+    sources = ModelSources(weights_file=tmp_path / "model", dataset=tmp_path / "data.npz")
+    with pytest.raises(InputError, match="does not state whether its input is UINT8"):
+        read_model_inputs(sources)

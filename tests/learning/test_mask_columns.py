@@ -152,3 +152,24 @@ def test_bracketed_masks_with_gaps_are_refused(tmp_path, cells):
 
 def test_trailing_commas_and_spaces_are_not_gaps(tmp_path):
     assert read_column(tmp_path, "(1,)", "[0, 1, ]", "[ ]", "[0  1]", "[0]")[1] == [2, 3, 0, 3, 1]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("ja;nein;nein", "nein;ja", "nein;nein;ja"),
+        ("oui;non;non", "non;oui;non", "oui;non;non", "non", ""),
+        ("FALSCH;FALSCH;WAHR", "WAHR", "FALSCH;WAHR"),
+        ("n;n;y;n", "y;n", "n;y;n"),
+    ],
+)
+def test_masks_in_words_of_different_lengths_do_not_become_class_names(tmp_path, cells):
+    with pytest.raises(InputError, match=f"line 2: objects = '{cells[0]}': could be a mask"):
+        read_column(tmp_path, *cells)
+
+
+def test_lists_with_one_item_for_each_object_are_read(tmp_path):
+    cells = "dog", "pram;dog;dog", "pram", "dog;dog", "", "dog;pram", "dog"
+    assert read_column(tmp_path, *cells) == (("dog", "pram"), [1, 3, 2, 1, 0, 3, 1])
+    task = TaskSpec("objects", 2, kind="multi_label", class_names=("dog", "pram"))
+    assert read_column(tmp_path, "dog;dog", "pram;dog;dog", known_tasks=(task,))[1] == [1, 3]

@@ -6,6 +6,7 @@ A cell is only text, so the whole column decides whether it holds names, indices
 
 import contextlib
 import reprlib
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
@@ -121,7 +122,7 @@ class _Column:
         labelled = {
             cell: values for cell, values in items.items() if not values or {*values} - missing
         }
-        mask_cell = _find_positional_cell(labelled, normalized_names)
+        mask_cell = _find_positional_cell(labelled, normalized_names, self._cells)
         # Among masks, a list of only missing values is no label.
         for cell, values in (labelled if mask_cell else items).items():
             if not {"", "none", *missing}.isdisjoint(values):
@@ -227,7 +228,7 @@ class _Column:
             raise InputError(f"{description}: {error}") from None
 
 
-def _find_positional_cell(items: _Items, known_names: set[str]) -> str | None:
+def _find_positional_cell(items: _Items, known_names: set[str], cells: Sequence[str]) -> str | None:
     """Return a cell that would lose information if it were read as a set of classes."""
     lists = {tuple(values) for values in items.values() if values}
     has_one_length = len(set(map(len, lists))) == 1
@@ -236,6 +237,7 @@ def _find_positional_cell(items: _Items, known_names: set[str]) -> str | None:
     is_ragged_mask = all({*values} <= {"0", "1"} for values in lists) and (
         ("1", "0") in lists or any(SEPARATOR_PATTERN.fullmatch(cell.strip()[-1:]) for cell in items)
     )
+    is_ragged_word_mask = _resembles_ragged_mask([items[cell] for cell in cells if items.get(cell)])
     for cell, values in items.items():
         distinct = set(values)
         has_repeat = len(distinct) < len(values)
@@ -246,7 +248,23 @@ def _find_positional_cell(items: _Items, known_names: set[str]) -> str | None:
             is_swapped_pair = len(values) == len(lists) == 2 and (values[1], values[0]) in lists
             if has_repeat or is_swapped_pair:
                 return cell
+        elif is_ragged_word_mask and has_repeat and not distinct <= known_names:
+            return cell
     return None
+
+
+def _resembles_ragged_mask(rows: Sequence[list[str]]) -> bool:
+    """Return whether lists of two words have lengths that a list of objects would not have.
+
+    Such a list often has one item. A mask has its full length in most rows, or is cut after its
+    last class that is present.
+    """
+    if len({value for values in rows for value in values}) != 2:
+        return False
+    length_counts = Counter(map(len, rows))
+    [(common_length, row_count)] = length_counts.most_common(1)
+    has_usual_length = common_length > 1 and 2 * row_count > len(rows)
+    return has_usual_length or 1 not in length_counts or len({row[-1] for row in rows}) == 1
 
 
 def _check_masks(items: _Items, class_count: int) -> None:

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model, load_model
 from mirabel.learning.model.quality import CHANCE_LABEL_COUNT_MIN, assess_model
@@ -103,6 +103,8 @@ def _measure_other_datatype(
         conversions = [
             np.rint(scale * data.inputs).clip(0, 255).astype(np.uint8) for scale in scales
         ]
+        if data.inputs.min() < 0:
+            conversions += _invert_standardization(data.inputs)
     spec = msgspec.structs.replace(
         model.spec, input_datatype="FP32" if is_uint8 else "UINT8", fourth_channel=msgspec.UNSET
     )
@@ -114,3 +116,14 @@ def _measure_other_datatype(
         ]
     except Exception:  # the user's code may reject `spec` in any way
         return []
+
+
+def _invert_standardization(inputs: Array) -> list[Array]:
+    """Return UINT8 pixels that span 0 to 255, over all channels and in each one."""
+    has_channels = inputs.ndim == 4 and inputs.shape[-1] > 1
+    conversions = []
+    for axes in (None, (0, 1, 2)) if has_channels else (None,):
+        shifted = inputs - inputs.min(axes)
+        peak = shifted.max(axes)
+        conversions.append(np.rint(shifted * 255 / np.where(peak > 0, peak, 1)).astype(np.uint8))
+    return conversions

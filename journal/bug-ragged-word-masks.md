@@ -1,0 +1,15 @@
+# Masks in words of different lengths became class names
+
+**Found by.** An independent test of models and datasets (a model).
+
+**Symptom.** A multi-label column of `ja;nein;nein` and `nein;ja` gave a task with the classes `ja` and `nein`, with no message.
+
+**Cause.** A repeated word showed a mask only if every list of the column had one length, since `dog;dog;pram` is a valid list with one item for each object.
+
+**Fix.** A column of exactly two words with a repeat is also refused if most rows have one length above 1, if no row has a single item, or if every row ends in the
+same word, as a mask does that is cut after its last class. The rule knows no language. The names of a model's own classes are exempt.
+
+**Cost.** A new task of two classes whose lists repeat names and have such lengths is now refused, with the remedy to write each name once. A mask with a third word
+and different lengths is still read as names.
+
+**Test.** `test_masks_in_words_of_different_lengths_do_not_become_class_names`.
