@@ -123,6 +123,26 @@ def test_trainer_that_stops_in_a_snapshot_leaves_the_step_before(
     assert (parameters == expected.parameters).all()
 
 
+def test_snapshot_that_is_withdrawn_and_replaced_during_a_read_is_read_again(
+    trainer, channel, job, monkeypatch
+):
+    def read_then_replace(*arguments):
+        monkeypatch.undo()
+        os.preadv(*arguments)
+        channel.clear_snapshots()
+        assert channel.read_snapshot() is None
+        channel.write_snapshot(expected)
+
+    trainer.accept_job(job, 0.0)
+    trainer.run_next_step(0.0)
+    expected = channel.read_snapshot()
+    channel.clear_snapshots()
+    channel.write_snapshot(expected)  # both of its writes have the same sizes
+    expected.parameters[:] += 1
+    monkeypatch.setattr(os, "preadv", read_then_replace)
+    assert (channel.read_snapshot().parameters == expected.parameters).all()
+
+
 def test_snapshot_is_invalid_after_an_alarm_a_switch_or_a_round(trainer, channel, job):
     trainer.accept_job(job, 0.0)
     trainer.run_next_step(0.0)

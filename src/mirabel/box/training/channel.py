@@ -88,8 +88,8 @@ class TrainerChannel:
         """Return a copy of the newest complete snapshot, which may be of an earlier job."""
         for _ in range(_SNAPSHOT_READ_COUNT_MAX):
             newest = self._list_snapshots()[-1]
-            sequence, parameter_bytes, header_bytes, descriptor = newest
-            if sequence == 0:
+            _, parameter_bytes, header_bytes, descriptor = newest
+            if header_bytes == 0:
                 break
             parameters, header = np.empty(parameter_bytes // 4, np.float32), bytearray(header_bytes)
             os.preadv(descriptor, [parameters.data, header], _SNAPSHOT_PREFIX.size)
@@ -109,8 +109,9 @@ class TrainerChannel:
             os.pwrite(descriptor, prefix, 0)
 
     def clear_snapshots(self) -> None:
-        for *_, descriptor in self._list_snapshots():
-            os.pwrite(descriptor, bytes(_SNAPSHOT_PREFIX.size), 0)
+        """Write an empty one. A reused sequence number would hide a write from `read_snapshot`."""
+        (*_, descriptor), (sequence, *_) = self._list_snapshots()
+        os.pwrite(descriptor, _SNAPSHOT_PREFIX.pack(sequence + 1, 0, 0), 0)
 
     def wait_for_job(self, timeout_s: float) -> bool:
         poller = select.poll()
