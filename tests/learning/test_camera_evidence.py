@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.examples import CameraExamples, Examples
 from mirabel.learning.variants.cameras import UNKNOWN_CAMERA
 from tests.support.conditions import (
     DAY_REFERENCE,
@@ -252,3 +252,36 @@ def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(se
             axis=0
         )
         assert (losses <= 0.005).all(), (previous, conditions, event, losses)
+
+
+def post_correct_labels(bus, condition, frame_count, repeat_count=1):
+    frames = draw_frames(bus.generator, condition, frame_count)[0].repeat(repeat_count, axis=0)
+    zeros = np.zeros(len(frames), np.int64)
+    columns = (zeros.astype(bool), zeros + bus.pointer.version, zeros, zeros + FRONT)
+    bus.selector.observe_labels(CameraExamples(frames, zeros, zeros, *columns), bus.now_s)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("condition", "frame_count", "repeat_count", "is_drifted"),
+    [("night", 16, 1, False), ("night", 3, 7, True), ("fog", 3, 7, True), ("fog", 8, 2, True)],
+)
+def test_only_correct_labels_of_several_frames_like_a_first_view_make_it_normal(
+    condition, frame_count, repeat_count, is_drifted, seed
+):
+    """Fog and night are both far from the gate's frames, and in a similar direction."""
+    bus = Bus(seed, offers=())
+    bus.run(TICK_S, "night", "day")
+    post_correct_labels(bus, condition, frame_count, repeat_count)
+    bus.run(10, "night", "day")
+    assert bus.selector.list_drifted_cameras() == [FRONT] * is_drifted
+
+
+def test_wrong_labels_of_an_ended_drift_do_not_count_against_the_next_view():
+    bus = Bus(offers=())
+    bus.run(20, "night", "day", labelled=(FRONT,))
+    for _ in range(3):
+        bus.run(TICK_S, "fog", "day")
+        post_correct_labels(bus, "fog", 16)
+    bus.run(TICK_S, "fog", "day")
+    assert bus.selector.list_drifted_cameras() == []

@@ -38,6 +38,13 @@ class Condition(NamedTuple):
     share: float = 1.0  # of the scenes; under 1 if they alternate with normal ones
 
 
+class LabelTotals(NamedTuple):
+    label_count: int = 0
+    wrong_count: int = 0
+    frame_count: int = 0  # of distinct frames
+    statistics_sum: Array = np.zeros(1)  # of those frames
+
+
 @dataclass(slots=True)
 class Camera:
     monitor: CameraMonitor
@@ -58,8 +65,7 @@ class Camera:
     history_count: int = 0
     fixed_share: float = 0.0  # of those views, the share that were fixed
     baseline: View | None = None  # the first normal one with the present layout, if that is fixed
-    label_count: int = 0  # these two are of the view that it had before any history
-    wrong_count: int = 0
+    first_labels: LabelTotals = field(default_factory=LabelTotals)  # from before any history
     # By model: the condition in which its labels chose that model, or `None` until it has a view.
     label_evidence: dict[int, Condition | None] = field(default_factory=dict)
     # Those that lost to the stable model in the condition that `label_evidence` has for it.

@@ -14,6 +14,7 @@ from mirabel.learning.variants.evidence import (
     ENERGY_CHANGE_MIN,
     Camera,
     Condition,
+    LabelTotals,
     describe_condition,
     is_condition_present,
     is_distinct,
@@ -37,7 +38,7 @@ from mirabel.learning.variants.signatures import (
 _HOLDING_FRACTION = 0.7
 _SINGLE_VIEW_FACTOR = 1.1  # below this multiple of it, an alarm needs a second view
 _HISTORY_VIEW_COUNT_MAX = 2000
-_NORMAL_LABEL_COUNT_MIN = 16
+_NORMAL_LABEL_COUNT_MIN, _NORMAL_FRAME_COUNT_MIN = 16, 8  # one frame can have many labels
 # A whole model's camera is analysed this often while its levels are steady.
 _QUIET_INTERVAL_S, _SUSPECTED_INTERVAL_S = 600.0, 9.0
 _REFERENCE_TIMEOUT_S = 12.0  # a new box waits this long for the gate's, before any analysis
@@ -220,10 +221,23 @@ class InputMatcher:
             return
         projections = self.space.locate_statistics(statistics) @ view.position
         is_of_view = 2 * projections > view.position @ view.position
-        camera.label_count += int(is_of_view.sum())
-        camera.wrong_count += int(is_wrong[is_of_view].sum())
-        is_correct = camera.wrong_count <= error_rate_max * camera.label_count
-        if is_correct and camera.label_count >= _NORMAL_LABEL_COUNT_MIN:
+        frames, old = np.unique(statistics[is_of_view], axis=0), camera.first_labels
+        camera.first_labels = labels = LabelTotals(
+            old.label_count + int(is_of_view.sum()),
+            old.wrong_count + int(is_wrong[is_of_view].sum()),
+            old.frame_count + len(frames),
+            old.statistics_sum + frames.sum(axis=0),
+        )
+        if (
+            labels.label_count < _NORMAL_LABEL_COUNT_MIN
+            or labels.frame_count < _NORMAL_FRAME_COUNT_MIN
+        ):
+            return
+        # Labels lag behind the view, and frames from before a drift share its offset from the gate.
+        position = self.space.locate_statistics(labels.statistics_sum / labels.frame_count)
+        if _measure_drift(view, view.position - position) > 1:
+            camera.first_labels = LabelTotals()
+        elif labels.wrong_count <= error_rate_max * labels.label_count:
             camera.history, camera.history_count = view.statistics, 1
 
     def overrule_camera(self, camera: Camera, variant: int) -> None:
