@@ -16,3 +16,7 @@ may have repeated theirs.
 **Cost.** Four `stat` calls for each append of labels, and two for each stored frame.
 
 **Test.** tests/box/storage/test_deleted_files.py, and `test_deleted_model_directory_is_restored`.
+
+**What remains.** If a segment is deleted before any update has passed its labels, and the trainer does not hold them, they get no count. The box may be killed right after it
+has answered `accepted`, so the count needs a second record before that answer. Neither way to keep one was built. An index of positions costs one more write for each append.
+A hard link to each segment costs nothing there, but a deletion would then neither erase the frames nor free the disk until the box had run an audit.

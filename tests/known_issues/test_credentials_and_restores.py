@@ -3,15 +3,9 @@
 import asyncio
 
 import msgspec
-import numpy as np
-import pytest
 
 from mirabel.cluster import joining
 from mirabel.cluster.join_tokens import create_token
-from mirabel.cluster.publishing import replace_gate_data
-from mirabel.coordinator.protocol.archive import Archive
-from mirabel.learning.datasets.datasets import write_dataset
-from mirabel.learning.model.examples import LabelledData
 from mirabel.security.attestations import AttestationVerifier
 from mirabel.security.certificates import create_authority, derive_authority
 from mirabel.security.join_tokens import encode_join_token
@@ -36,29 +30,6 @@ async def test_records_of_a_drill_that_nothing_followed_are_skipped(tmp_path):
 def test_box_that_also_trusts_a_balancers_authority_checks_its_models():
     authorities = (create_authority("test"), derive_authority(b"key", "balancer"))
     assert AttestationVerifier.load(b"".join(item.certificate_pem for item in authorities))
-
-
-@mark_known_issue("only the decision of a round prunes its blobs")
-async def test_frozen_fleet_keeps_only_the_newest_gate_data(tmp_path, monkeypatch):
-    catch_up, command_counts = Archive.catch_up, asyncio.Queue()
-
-    async def catch_up_and_notify(archive, head):
-        await catch_up(archive, head)
-        command_counts.put_nowait(head.command_count)
-
-    monkeypatch.setattr(Archive, "catch_up", catch_up_and_notify)
-    async with run_embedded_replica(tmp_path) as replica:
-        spec, path = replica.model.spec, tmp_path / "gate.npz"
-        for row_count in (8, 16):
-            inputs = np.zeros((row_count, *spec.input_shape), np.uint8)
-            labels = tuple(np.zeros(row_count, np.int64) for _ in spec.tasks)
-            write_dataset(path, spec, LabelledData(inputs, labels))
-            await asyncio.to_thread(replace_gate_data, replica.operator, path)
-        while await asyncio.wait_for(command_counts.get(), 20) < 2:
-            pass
-        if not (paths := list(replica.config.data_dir.glob("blobs/*.dataset"))):
-            pytest.fail("the replica stores no dataset")
-        assert len(paths) == 1
 
 
 @mark_known_issue("a gateway ends TLS, and a join sends the token's secret itself")

@@ -40,6 +40,11 @@ class NewBlobs:
         self.contents[key] = content
         return key
 
+    def add_gate_data(self, content: bytes, replaced: BlobKey | None) -> BlobKey:
+        """The key's round exceeds that of `replaced`, so no earlier key is committed again."""
+        round_number = max(self._retention_round, replaced.round + 1 if replaced else 0)
+        return self.add_blob("dataset", content, round_number)
+
 
 class Archive:
     def __init__(self, blobs: BlobStore, replicas: ReplicaSet) -> None:
@@ -49,6 +54,7 @@ class Archive:
         self._reads: dict[BlobKey, asyncio.Task[bytes | UnavailableError]] = {}
         self._views = weakref.WeakValueDictionary[BlobKey, memoryview]()
         self._catalog: tuple[BlobKey, Catalog] | None = None
+        self._gate_data_round = 0  # the datasets of earlier rounds have been pruned
 
     def describe_unproven_files(self) -> str | None:
         """Return why this replica does not yet count as a copy of every manifest, or `None`."""
@@ -110,8 +116,14 @@ class Archive:
 
     async def catch_up(self, head: Head) -> None:
         """Remove what `head` no longer names, and fetch what it names and this replica lacks."""
-        keys = [head.catalog, *(await self.read_catalog(head)).list_keys()]
+        catalog = await self.read_catalog(head)
+        keys = [head.catalog, *catalog.list_keys()]
         await self._blobs.prune_blobs(head.round - 1, set(keys))
+        # A frozen fleet decides no round. This runs once for each dataset, since a replica of an
+        # older release may give the next one an earlier round.
+        if catalog.gate_data and catalog.gate_data.round > self._gate_data_round:
+            await self._blobs.prune_blobs(catalog.gate_data.round - 1, (), "dataset")
+            self._gate_data_round = catalog.gate_data.round
         await self._blobs.verify_next_blobs()
         failures = []
         history_count = 0

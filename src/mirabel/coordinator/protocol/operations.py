@@ -150,9 +150,8 @@ class Operations:
                 names = ", ".join(label_counts)
                 raise InputError(f"the data has no label for any of the tasks {names}")
             blobs = command_blobs.start_attempt(head.round)
-            catalog = replace(
-                catalog, format=NEWEST_FORMAT, gate_data=blobs.add_blob("dataset", content)
-            )
+            gate_data = blobs.add_gate_data(content, catalog.gate_data)
+            catalog = replace(catalog, format=NEWEST_FORMAT, gate_data=gate_data)
             key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
             await command_blobs.replicate_blobs(blobs)
             return await self._swap_within_round(replace(head, catalog=key), revision)

@@ -110,10 +110,15 @@ class BlobStore:
             raise CorruptDataError(f"{key.file_name} is corrupt")
         return content
 
-    async def prune_blobs(self, decided_round: int, retained: Collection[BlobKey]) -> None:
-        """Remove the blobs of rounds up to `decided_round` that are not in `retained`."""
+    async def prune_blobs(
+        self, decided_round: int, retained: Collection[BlobKey], kind: BlobKind | None = None
+    ) -> None:
+        """Remove the blobs of rounds up to `decided_round` that are not in `retained`.
+
+        With `kind`, those of every other kind stay.
+        """
         for key in list(self._files):
-            if key.round <= decided_round and key not in retained:
+            if key.round <= decided_round and key not in retained and kind in (None, key.kind):
                 self._files.pop(key, None)
                 self._failed_keys.discard(key)
                 self._damaged_history_keys.discard(key)
