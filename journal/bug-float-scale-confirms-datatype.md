@@ -7,6 +7,6 @@ or were between 0 and 1 with a few values of 2.
 
 **Cause.** The scale of the trial conversion followed from the maximum alone. Rounding or clipping then destroyed the images, which counted as evidence for FP32.
 
-**Fix.** The 99th percentile selects further scales to try. Standardized inputs are not converted back, so this remains a heuristic.
+**Fix.** The 99th percentile selects further scales to try. It remains a heuristic. [Standardised inputs](bug-standardised-floats-confirm-datatype.md) have conversions of their own.
 
 **Test.** `test_floats_on_another_scale_do_not_confirm_a_datatype`.

@@ -1,6 +1,6 @@
 # A frozen fleet kept every dataset that `gate-data` had replaced
 
-**Found by.** An independent test of the replicas (a model).
+**Found by.** It was a known issue with an expected failure; its first finder is not recorded.
 
 **Symptom.** Each `gate-data` on a frozen fleet left one more dataset on every replica's disk, until a round was decided.
 

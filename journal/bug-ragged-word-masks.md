@@ -1,6 +1,6 @@
 # Masks in words of different lengths became class names
 
-**Found by.** An independent test of models and datasets (a model).
+**Found by.** It was a known issue with an expected failure; its first finder is not recorded.
 
 **Symptom.** A multi-label column of `ja;nein;nein` and `nein;ja` gave a task with the classes `ja` and `nein`, with no message.
 

@@ -1,6 +1,6 @@
 # Standardised floats confirmed the wrong datatype of a model file
 
-**Found by.** An independent test of models and datasets (a model).
+**Found by.** It was a known issue with an expected failure; its first finder is not recorded.
 
 **Symptom.** `fit` took a UINT8 model file that does not state its input for an FP32 one, if the dataset had standardised pixels. Its tasks with no labels then answered wrongly.
 
