@@ -33,7 +33,9 @@ def test_a_variant_learns_only_the_drifted_camera_and_needs_no_pass_over_the_gat
     model, weights = anchor_version_1()
     payloads = {str(seed): train_update(model, weights, seed) for seed in range(3)}
     summaries = {box_id: inspect_update(model, item) for box_id, item in payloads.items()}
-    assert summaries["0"].record.weight_counts == (62, 0, 0)  # 38 wait for the remaining epochs
+    record = summaries["0"].record
+    assert record.weight_counts == (100, 0, 0)
+    assert 0 < sum(record.example_counts) <= 62  # at least 38 wait for the remaining epochs
     later = replace_record(payloads["0"], variant=1, drift_scores=())
     assert inspect_update(model, later).sketch == b""  # so that noise cannot split the variant
     closer = RoundCloser(model, SCALES_POLICY, create_frames(100, 9))

@@ -31,6 +31,7 @@ from mirabel.learning.aggregation.weighting import (
     NOTED_FACTOR_MAX,
     compute_model_norm,
     compute_score,
+    count_drawn_labels,
     weight_updates,
 )
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
@@ -270,7 +271,7 @@ class RoundCloser:
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         shares_small_steps = self._policy.variants.resolve_small_steps(base.shares_small_steps)
         is_unrestricted = is_isolated or shares_small_steps
-        label_count = sum(sum(item.record.example_counts) for item in summaries.values())
+        label_count = sum(count_drawn_labels(self._policy, x.record) for x in summaries.values())
         is_whole_variant = route.entry is not None and not self._model.trains_scales
         plan.targets[variant] = TargetPlan(
             route.parent,

@@ -73,6 +73,12 @@ def _compute_own_score(policy: Policy, record: TrainingRecord) -> float:
     return float(scores.sum()) + record.unlabelled_count
 
 
+def count_drawn_labels(policy: Policy, record: TrainingRecord) -> int:
+    """Estimate the labels that the steps drew. `example_counts` omits those that stay unused."""
+    row_count = record.step_count * policy.training.batch_size
+    return max(sum(record.example_counts), min(sum(record.weight_counts), row_count))
+
+
 def compute_model_norm(model: Model, weights: Weights) -> float:
     """Scales start at zero, so their norm is no measure of an update."""
     if model.trains_scales:

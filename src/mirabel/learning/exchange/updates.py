@@ -61,7 +61,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     invitation_probability: Probability = 1  # see `scheduling.cohorts`; an integer takes one byte
     is_pooled: bool = False  # see `learning.training.pooled_steps`
     revoked_variant: Count = STABLE  # it matches the box's inputs, but lost to the stable model
-    # Of the labels since the last counted update, if the box lacked compute to train on them all.
+    # Of the labels since the last counted update, if it lacked the compute to use them all up.
     arrival_counts: tuple[Count, ...] = ()
 
     @property

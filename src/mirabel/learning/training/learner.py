@@ -400,7 +400,8 @@ class LocalLearner:
             return None
         step_count = state.trajectory.step_count
         example_counts, wrong_counts = self.labels.count_by_task(label_count, is_trained=True)
-        arrival_counts = self.labels.count_arrivals(label_count)
+        # The newest labels wait for a drift's remaining epochs, but the steps have drawn from them.
+        arrival_counts = self.labels.count_arrivals(self.labels.count_labels(state.end_sequence))
         if not (any(example_counts) or any(arrival_counts) or state.estimate):
             return None
         has_untrained = any(np.greater(arrival_counts, example_counts))
@@ -566,7 +567,7 @@ class LocalLearner:
         state.task_weight_sums += self._task_weights
 
     def _count_update_labels(self) -> int:
-        """Return how many of the oldest unused labels this round's update has the weight of."""
+        """Return how many of the oldest unused labels this round's update may use up."""
         state = self._round
         if state is None or not (state.trajectory.step_count or state.lacks_compute):
             return 0
