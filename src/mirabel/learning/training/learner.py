@@ -50,6 +50,9 @@ _FOUNDING_FRAME_COUNT_MIN = 32
 _STATISTICS_ERROR_RATE_MIN = 0.4
 # The statistics and scales of fewer steps are worse than a variant's own, so they count in part.
 _WHOLE_UPDATE_STEP_COUNT = 32
+# Fewer steps of a whole model cover only the start of a new drift's repair. Their update is
+# lengthened in proportion, up to the factor.
+_FOUNDING_STEP_COUNT, _FOUNDING_FACTOR_MAX = 8, 2.0
 _RECENT_ROW_FRACTION = 0.9  # of a batch; the other rows are replayed
 _CHECKED_FRAME_COUNT = 32  # labelled frames that judge an alignment; at least half as many
 _PASS_COUNT_PER_STEP = 3  # a gradient takes the time of this many forward passes
@@ -437,7 +440,8 @@ class LocalLearner:
         """`progress` must be from after the last step."""
         delta = None
         if len(progress.parameters) and self._round is not None:
-            delta = self._round.trajectory.compute_delta(self._optimizer.finish_update)
+            factor = self._compute_founding_factor(progress.record.step_count)
+            delta = self._round.trajectory.compute_delta(self._optimizer.finish_update, factor)
             if progress.fraction < 1:
                 delta *= progress.fraction
         return encode_delta(self._model, self._policy, progress.record, delta)
@@ -449,6 +453,15 @@ class LocalLearner:
         if state.has_batch_statistics and not self._prefers_alignment():
             return math.sqrt(min(record.step_count / _WHOLE_UPDATE_STEP_COUNT, 1))
         return 1.0 if self._model.trains_scales else self._prior.update_fraction
+
+    def _compute_founding_factor(self, step_count: int) -> float:
+        """Only an update that founds a variant is lengthened: later ones would overshoot."""
+        has_new_drift = self.is_founding and self.new_drift_task_index is not None
+        if not has_new_drift or self._model.anchoring or not self._settings.extrapolation:
+            return 1.0
+        if self._round is None or not self._is_step_due(self._round):
+            return 1.0
+        return min(max(_FOUNDING_STEP_COUNT / max(step_count, 1), 1.0), _FOUNDING_FACTOR_MAX)
 
     def _is_step_due(self, state: _Round) -> bool:
         return self._sample_credit >= self._settings.batch_size or state.has_undrawn_labels

@@ -57,8 +57,10 @@ class Trajectory:
         self._mean += self.vector
         return 3 * len(self._mean)
 
-    def compute_delta(self, finish_update: Callable[[Weights], None]) -> FloatArray:
-        """`finish_update` is the optimiser's. It gets the progress of the steps alone."""
+    def compute_delta(
+        self, finish_update: Callable[[Weights], None], step_factor: float = 1.0
+    ) -> FloatArray:
+        """The optimiser's `finish_update` and `step_factor` change the steps, not the shifts."""
         delta = self.vector - self._mean
         delta *= self._extrapolation
         delta += self.vector
@@ -68,6 +70,8 @@ class Trajectory:
         for name, shift in self._shifts.items():
             tensors[name][...] -= shift
         finish_update(tensors)
+        if step_factor != 1:
+            delta *= step_factor
         for name, shift in self._shifts.items():
             tensors[name][...] += shift
         return delta
