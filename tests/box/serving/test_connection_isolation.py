@@ -250,6 +250,7 @@ def test_idle_close_of_a_client_that_has_pipelined_refuses_its_pipeline(create_p
     local = create_pool(lambda: reply)
     reply = encode_reply("done") if is_one_read else Mock(content=None)
     client, connection = local.connect(REQUEST * (1 + is_one_read))
+    local.run_loop()  # the first request may use up the connection's time slice
     if not is_one_read:
         client.sendall(REQUEST)
         local.run_loop()
