@@ -341,7 +341,9 @@ class Node:
     def observe_heartbeat(self, heartbeat: Heartbeat) -> None:
         if heartbeat.head is not None:
             self.replica.view.observe_head(heartbeat.head, heartbeat.remaining_s)
-            self._early_round = max(self._early_round, heartbeat.early_round)
+            head = self.replica.view.get_head()
+            if heartbeat.head.sequence == head.sequence and not head.frozen:
+                self._early_round = max(self._early_round, heartbeat.early_round)
         if heartbeat.guidance is not None and self.leader_id != self.config.id:
             self.guidance.guidance = heartbeat.guidance
         now_s = asyncio.get_running_loop().time()
@@ -456,8 +458,10 @@ class Node:
 
     def _continue_early_rounds(self) -> None:
         """Otherwise every box would first be told of a whole round, and would start to train."""
-        round_number = self.replica.view.get_head().round
-        if self.guidance.has_early_commits and 0 < self._early_round == round_number - 1:
+        head = self.replica.view.get_head()
+        if head.frozen:  # a resume gives the round a whole period
+            self._early_round, self._shortening = 0, (0, 0.0)
+        elif self.guidance.has_early_commits and 0 < self._early_round == head.round - 1:
             self._shorten_round()
 
     def _shorten_round(self) -> None:
