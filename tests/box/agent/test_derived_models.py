@@ -104,7 +104,9 @@ async def test_damaged_file_does_not_reach_the_next_version(box, fleet, changes_
     await box.boot()
     await box.wait_for_version(1)
     path = box.state.get_announcement().path
+    status = path.stat()
     path.write_bytes(path.read_bytes()[:-64] + b"\x01" * 64)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # a failing disk changes neither
     fleet.commit_version() if changes_model else commit_unchanged_version(fleet)
     await box.wait_for_version(2)  # it compares the content
 

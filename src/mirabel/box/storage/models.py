@@ -45,8 +45,6 @@ logger = logging.getLogger(__name__)
 _SELECTION_FILE_NAME = "selection.json"
 # A base file lives for months. Its damage should be repaired before a boot without coverage.
 BASE_VERIFICATION_INTERVAL_S = 86_400
-# A file that gets another name is read again if it was modified, or last verified this long ago.
-LINK_VERIFICATION_INTERVAL_S = 600
 
 _NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})(?:-([1-9]))?\.safetensors")
 
@@ -115,7 +113,6 @@ class ModelStore:
         self._selection_path = data_dir / _SELECTION_FILE_NAME
         self._verified_times_s: dict[str, float] = {}  # of the base files, by digest
         self._base_digests: dict[ModelFile, str | None] = {}  # from verified content
-        self._verified_inodes: dict[str, tuple[tuple[int, ...], float]] = {}  # by digest
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
         try:
@@ -162,7 +159,6 @@ class ModelStore:
 
     def expire_verifications(self) -> None:
         self._verified_times_s.clear()
-        self._verified_inodes.clear()
 
     def has_base(self, digest: str) -> bool:
         """Return whether the base file exists, and was intact at its last verification."""
@@ -210,7 +206,6 @@ class ModelStore:
         """Make `content`, which the caller has verified, durable."""
         write_atomically(self.get_path(file), content)
         self._base_digests[file] = read_base_digest(content)
-        self._record_verification(file)
 
     def read_architecture(self, model: Model, file: ModelFile) -> Model:
         """Read only the header of `file`, which is not verified."""
@@ -223,17 +218,16 @@ class ModelStore:
             # Its exits run in reverse, so no variant has its name before its stable model has.
             for file in sorted(sources, reverse=True):
                 stack.enter_context(self._prepare_file(model, file, sources[file]))
-        for file, (base, deltas) in sources.items():
-            self._base_digests[file] = self.find_base_digest(base)
-            if deltas:
-                self._record_verification(file)
+        for file, source in sources.items():
+            self._base_digests[file] = self.find_base_digest(source.base)
 
     @contextlib.contextmanager
     def _prepare_file(self, model: Model, file: ModelFile, source: ModelSource) -> Iterator[None]:
         """Verify the content of `file`, and name it if the block succeeds."""
         (base, deltas), hasher = source, blake3.blake3()
         if not deltas:
-            self._verify_inode(base)
+            if compute_file_digest(self.get_path(base)) != file.digest:
+                raise InvalidModelError(f"{self.get_path(base)} is corrupt")
             yield
             link_durably(self.get_path(base), self.get_path(file))
             return
@@ -247,27 +241,10 @@ class ModelStore:
                 raise InvalidModelError(f"the deltas from {base} fail digest {file.digest}")
             yield
 
-    def _verify_inode(self, file: ModelFile) -> None:
-        inode, time_s = self._verified_inodes.get(file.digest, ((), -math.inf))
-        is_recent = time.monotonic() < time_s + LINK_VERIFICATION_INTERVAL_S
-        if not (is_recent and inode == self._describe_inode(file)):
-            if compute_file_digest(self.get_path(file)) != file.digest:
-                raise InvalidModelError(f"{self.get_path(file)} is corrupt")
-            self._record_verification(file)
-
-    def _record_verification(self, file: ModelFile) -> None:
-        self._verified_inodes[file.digest] = (self._describe_inode(file), time.monotonic())
-
-    def _describe_inode(self, file: ModelFile) -> tuple[int, ...]:
-        status = self.get_path(file).stat()
-        return status.st_ino, status.st_size, status.st_mtime_ns
-
     def delete_models(self, files: Iterable[ModelFile]) -> None:
         for file in files:
             remove_obsolete_file(self.get_path(file))
             self._base_digests.pop(file, None)
-            if all(other.digest != file.digest for other in self._base_digests):
-                self._verified_inodes.pop(file.digest, None)
 
     def read_selection(self) -> Selection | None:
         try:
