@@ -2,6 +2,7 @@
 
 import errno
 import os
+import tempfile
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -14,6 +15,7 @@ from mirabel.common.files import compute_digest, write_sector
 from mirabel.learning.exchange import deltas
 from mirabel.learning.model.model import InvalidModelError
 from tests.support.learning import load_small_model
+from tests.support.waiting import wait_until_async
 
 
 def commit_unchanged_version(fleet):
@@ -109,6 +111,32 @@ async def test_damaged_file_does_not_reach_the_next_version(box, fleet, changes_
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # a failing disk changes neither
     fleet.commit_version() if changes_model else commit_unchanged_version(fleet)
     await box.wait_for_version(2)  # it compares the content
+
+
+@pytest.mark.parametrize("is_floor_disk_full", [False, True])
+async def test_link_on_a_full_disk_leaves_a_version_for_a_boot_without_coverage(
+    box, fleet, tmp_path, monkeypatch, caplog, is_floor_disk_full
+):
+    await box.boot(version_floor_file=tmp_path / "floor")
+    await box.wait_for_version(1)
+    mkstemp = tempfile.mkstemp
+
+    def create_temporary_file(**options):
+        if is_floor_disk_full or "floor" not in options["prefix"]:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return mkstemp(**options)
+
+    monkeypatch.setattr(tempfile, "mkstemp", create_temporary_file)
+    commit_unchanged_version(fleet)
+    await wait_until_async(
+        lambda: box.get_version() == 2 or "model_install_failed" in caplog.messages
+    )
+    assert ModelStore(box.data_dir).read_selection().file.version == box.get_version() == 1
+    fleet.set_mode("unavailable")
+    await box.boot(version_floor_file=tmp_path / "floor")
+    await box.wait_for_version(1)
+    monkeypatch.setattr(tempfile, "mkstemp", mkstemp)
+    await box.wait_for_version(2)
 
 
 async def test_unchanged_model_is_copied_on_a_file_system_without_links(box, fleet, monkeypatch):

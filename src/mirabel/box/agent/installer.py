@@ -484,7 +484,9 @@ class ModelInstaller:
 
     def _raise_floor(self, floor: VersionFloor, selection: Selection) -> None:
         """Write both records, so that `_announce_floor_version` can trust the selection."""
-        if selection != self._selected and not self._store.write_selection(selection):
+        # Until the floor has risen, a boot without coverage needs the stored selection.
+        may_delete = floor.read_version() == selection.file.version
+        if selection != self._selected and not self._store.write_selection(selection, may_delete):
             raise OSError(f"selection.json cannot record version {selection.file.version}")
         try:
             floor.write_version(selection.file.version)

@@ -255,8 +255,11 @@ class ModelStore:
             logger.error("selection_file_corrupt", extra={"error": str(error)})
             return None
 
-    def write_selection(self, selection: Selection) -> bool:
-        """Return False if the file still names an older version."""
+    def write_selection(self, selection: Selection, may_delete: bool = True) -> bool:
+        """Return False if the file still names an older version.
+
+        With `may_delete`, such a file is deleted if it cannot be replaced.
+        """
         try:
             write_atomically(self._selection_path, msgspec.json.encode(selection))
         except OSError as error:
@@ -264,6 +267,8 @@ class ModelStore:
             # An older version in the file would claim that this one has never been announced.
             stored = self.read_selection()
             if stored is not None and stored.file.version < selection.file.version:
+                if not may_delete:
+                    return False
                 try:
                     self._selection_path.unlink()
                     sync_directory(self._data_dir)
