@@ -61,6 +61,7 @@ class CameraTable:
         self._cameras_by_name: dict[str, int] = {}  # the server's
         self._intervals = [-1] * _CAMERA_COUNT  # the server's: that of each camera's last sample
         self._read_counts = [0] * _CAMERA_COUNT
+        self._read_onsets_s: dict[int, float] = {}  # by camera, of the last `take_frames`
 
     def reserve_names(self, names: Mapping[int, str]) -> None:
         """Give cameras their indices of an earlier boot. Call this before the server starts."""
@@ -148,9 +149,14 @@ class CameraTable:
         return (times_s[first:], frames[first:]) if first > 0 else (times_s, frames)
 
     def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> Array:
-        """Return the new frames of each (camera, onset) since that onset, oldest first."""
+        """Return the new frames of each (camera, onset) since that onset, oldest first.
+
+        After a change of onset, all of the camera's frames are new: the caller has discarded them.
+        """
         all_times_s, all_frames = [np.empty(0)], [self._frames[0, :0]]
         for camera, onset_s in onsets_s:
+            if self._read_onsets_s.get(camera) != onset_s:
+                self._read_counts[camera], self._read_onsets_s[camera] = 0, onset_s
             times_s, frames = self.take_samples(camera)
             all_times_s.append(times_s[times_s >= onset_s])
             all_frames.append(frames[times_s >= onset_s])

@@ -238,8 +238,9 @@ class Agent:
         is_routine = not is_new_round and directive.model == self._installer.planner.pointer
         was_urgent = machine.is_urgent
         self._uploader.accept_directive(directive)
-        # Labels can alarm before the frames do, and an alignment must not wait for the next tick.
-        if machine.is_urgent and not (was_urgent or self._selector.list_drifted_cameras()):
+        # The alarm may be by labels alone, or of a view from before the drift. The alignment and
+        # the signature need the present view, and the round may end before the next tick.
+        if machine.is_urgent and not was_urgent:
             self._drift.observe_cameras(time.monotonic())
             is_routine = False
         if is_new_round:

@@ -1,0 +1,37 @@
+"""An early round can end before the agent's next tick."""
+
+import time
+
+import numpy as np
+from msgspec.structs import replace
+
+from mirabel.learning.variants.cameras import SAMPLE_INTERVAL_S
+from mirabel.learning.variants.signatures import decode_signature
+from tests.support.virtual_box import GLARE, NIGHT, create_box, draw_frames, run_phases
+
+
+def get_signature_brightness(box):
+    box.run_trainer()
+    return decode_signature(box.trainer._core.job.focus.signature)[0] / 4 * 255
+
+
+def test_box_with_an_earlier_input_alarm_trains_on_its_present_view_in_an_urgent_round(tmp_path):
+    async def run_history(box):
+        box.brightness = GLARE
+        for _ in range(40):
+            box.clock[0] += 0.25
+            await box.run_processes()
+        np.testing.assert_allclose(get_signature_brightness(box), GLARE, atol=5)
+        box.brightness, cameras = NIGHT, box.state.cameras
+        camera = cameras.record_request("front", (0, 1, 2), time.monotonic())
+        # The clock stands still, so no tick observes these frames.
+        for index, frame in enumerate(draw_frames(box.generator, NIGHT, 16), 1):
+            time_s = time.monotonic() + 2 * SAMPLE_INTERVAL_S * index
+            cameras.add_frame(camera, frame.tobytes(), time_s)
+        box.coordinators.end_time_s = time.monotonic() + 3
+        await box.run_agent()
+        np.testing.assert_allclose(get_signature_brightness(box), NIGHT, atol=5)
+
+    with create_box(tmp_path, 0, 1 << 20) as box:
+        box.coordinators.pointer = replace(box.coordinators.pointer, trains_scales=True)
+        run_phases(box, run_history)
