@@ -199,6 +199,39 @@ def test_only_a_stream_of_labels_replaces_a_variants_statistics_early(
     assert np.linalg.norm(fraction * (snapshot - base) - delta) < 0.2 * np.linalg.norm(delta)
 
 
+def start_statistics_after_fit():
+    """Return a learner after its first step with batch statistics, and its update before that."""
+    fleet, data = create_fleet(3), create_tinted_frames(400, 1)
+    learner = fleet.learners[0]
+    learner.start_round(fleet.base.weights[1], fleet.base.version, 1)
+    learner.set_focus(ON_VARIANT)
+    learner.add_examples(list_examples(data.select_rows(np.arange(200))), 1.0)
+    for _ in range(32):
+        learner.run_step(learner.plan_step(1.0))
+    learner.add_examples(list_examples(data.select_rows(np.arange(200, 400))), 2.0)
+    step, progress = learner.plan_step(2.0), learner.get_progress()
+    assert (step.kind, progress.record.is_pooled) == ("labels", True)
+    fit = (learner.build_update(), progress.used_labels)
+    learner.run_step(step)
+    return fleet.model, learner, fit
+
+
+def test_fit_remains_the_update_until_32_steps_with_batch_statistics_have_replaced_it():
+    model, learner, fit = start_statistics_after_fit()
+    for _ in range(31):
+        assert (learner.build_update(), learner.get_progress().used_labels) == fit
+        learner.run_step(learner.plan_step(2.0))
+    summary = inspect_update(model, learner.build_update())
+    assert summary.statistics_norm > 0
+    assert (summary.record.step_count, summary.record.is_pooled) == (32, False)
+
+
+def test_new_onset_discards_a_replaced_fit():
+    model, learner, _ = start_statistics_after_fit()
+    learner.set_focus(ON_VARIANT._replace(onsets_s=(3.0,) * model.task_count))
+    assert learner.build_update() is None
+
+
 def compute_update(fleet, focus, frame_count, step_count):
     learner, variant = fleet.learners[0], max(fleet.base.weights)
     learner.start_round(fleet.base.weights[variant], fleet.base.version, variant)

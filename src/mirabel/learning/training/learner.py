@@ -96,6 +96,8 @@ class _Round:
     has_batch_statistics: bool = False  # steps on labels have set the running statistics
     has_many_frames: bool = False  # for those steps, which an alignment would otherwise replace
     is_fit: bool = False  # steps on labels have kept them
+    # A fit and its delta. It remains the update until enough steps with batch statistics follow.
+    replaced_fit: tuple[Progress, FloatArray | None] | None = None
 
     @property
     def is_pooled(self) -> bool:
@@ -108,7 +110,7 @@ class _Round:
         self.spent_credit = 0.0
         self.lacks_compute = self.has_batch_statistics = self.is_fit = False
         self.has_many_frames = False
-        self.estimate = self.pooled_steps = None
+        self.estimate = self.pooled_steps = self.replaced_fit = None
 
 
 class LocalLearner:
@@ -238,7 +240,9 @@ class LocalLearner:
         was counted.
         """
         model, labels = self._model, self.labels
-        if used_labels is None:
+        if used_labels is None and self._round and self._round.replaced_fit:
+            used_labels = self._round.replaced_fit[0].used_labels
+        elif used_labels is None:
             used_labels = labels.compute_used_labels(self._count_update_labels())
         labels.use_labels(used_labels)
         labels.clear_marks()
@@ -377,9 +381,7 @@ class LocalLearner:
             self._restart_steps(self._round)
             self._round.is_fit = True
         elif step.kind == "labels" and self._aligner and not self._round.has_batch_statistics:
-            if self._round.estimate or self.step_count:  # those steps assumed other statistics
-                self._restart_steps(self._round)
-            self._round.has_batch_statistics = True
+            self._start_batch_statistics(self._round)
         trajectory, optimizer = self._round.trajectory, self._optimizer
         with np.errstate(all="ignore"):
             gradients, error = self._compute_gradients(self._round, step)
@@ -395,10 +397,15 @@ class LocalLearner:
         self.labels.mark_trained(step.positions, step.sequences[1])
         self._store.mark_drawn(step.positions)
         self._round.has_undrawn_labels = self._store.count_undrawn() > 0
+        fit = self._round.replaced_fit
+        if fit and self.step_count >= min(fit[0].record.step_count, _WHOLE_UPDATE_STEP_COUNT):
+            self._round.replaced_fit = None
 
     def get_progress(self) -> Progress | None:
         """Return `None` if no label and no unlabelled frame counts."""
         state, label_count = self._round, self._count_update_labels()
+        if state and state.replaced_fit:
+            return state.replaced_fit[0]
         if state is None or not (label_count or state.estimate):
             return None
         step_count = state.trajectory.step_count
@@ -438,13 +445,30 @@ class LocalLearner:
 
     def encode_progress(self, progress: Progress) -> bytes:
         """`progress` must be from after the last step."""
-        delta = None
-        if len(progress.parameters) and self._round is not None:
-            factor = self._compute_founding_factor(progress.record.step_count)
-            delta = self._round.trajectory.compute_delta(self._optimizer.finish_update, factor)
-            if progress.fraction < 1:
-                delta *= progress.fraction
-        return encode_delta(self._model, self._policy, progress.record, delta)
+        return encode_delta(
+            self._model, self._policy, progress.record, self._compute_delta(progress)
+        )
+
+    def _compute_delta(self, progress: Progress) -> FloatArray | None:
+        if len(progress.parameters) == 0 or self._round is None:
+            return None
+        if self._round.replaced_fit:
+            return self._round.replaced_fit[1]
+        factor = self._compute_founding_factor(progress.record.step_count)
+        delta = self._round.trajectory.compute_delta(self._optimizer.finish_update, factor)
+        if progress.fraction < 1:
+            delta *= progress.fraction
+        return delta
+
+    def _start_batch_statistics(self, state: _Round) -> None:
+        """Discard the steps that assumed other statistics. The round may end right after this."""
+        fit = None
+        if state.is_fit and not self._prefers_alignment() and (progress := self.get_progress()):
+            parameters = progress.parameters.copy()
+            fit = (progress._replace(parameters=parameters), self._compute_delta(progress))
+        if state.estimate or self.step_count:
+            self._restart_steps(state)
+        state.has_batch_statistics, state.replaced_fit = True, fit
 
     def _compute_update_fraction(self, state: _Round, record: TrainingRecord) -> float:
         """Return the fraction of the round's change that its update holds."""
