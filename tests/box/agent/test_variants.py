@@ -1,8 +1,11 @@
 """A real agent's downloads when versions have variants, a canary or more tasks."""
 
 import asyncio
+import errno
 import logging
+import tempfile
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -337,17 +340,32 @@ async def test_new_camera_gets_the_stable_model_on_a_low_budget(box, fleet, monk
     )
 
 
-@pytest.mark.parametrize("has_reboot", [False, True])
-async def test_camera_leaves_its_variant_while_a_download_hangs(
-    box, fleet, monkeypatch, has_reboot
-):
-    cameras, is_downloading = Cameras(box, fleet), asyncio.Event()
+async def start_variant_of_scales(box, fleet):
+    """Return the cameras and the offer, once a dark camera has variant 1 of version 4."""
+    cameras = Cameras(box, fleet)
     await box.wait_for_version(3)
     await wait_until_async(lambda: cameras.send_frame(DARK) == 1)
     offer = replace(cameras.offer, is_harmless=True, task_indices=(0,))
     fleet.add_version(fleet.pointers[-1].digest, variants=(offer,), trains_scales=True)
     await box.wait_for_version(4, variant=1)
     await wait_until_async(lambda: box.state.get_announcement().stable_path)
+    return cameras, offer
+
+
+async def test_camera_leaves_its_variant_on_a_full_disk(box, fleet, monkeypatch, caplog):
+    cameras, offer = await start_variant_of_scales(box, fleet)
+    for name in ("mkstemp", "TemporaryFile"):  # a link needs no space
+        monkeypatch.setattr(tempfile, name, Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    fleet.add_version(fleet.pointers[-1].digest, variants=(offer,), trains_scales=True)
+    await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+    await wait_until_async(lambda: cameras.send_frame(BRIGHT) == 0)
+
+
+@pytest.mark.parametrize("has_reboot", [False, True])
+async def test_camera_leaves_its_variant_while_a_download_hangs(
+    box, fleet, monkeypatch, has_reboot
+):
+    (cameras, _), is_downloading = await start_variant_of_scales(box, fleet), asyncio.Event()
 
     async def hang_download(*_):
         is_downloading.set()

@@ -45,6 +45,7 @@ logger = logging.getLogger(__name__)
 _SELECTION_FILE_NAME = "selection.json"
 # A base file lives for months. Its damage should be repaired before a boot without coverage.
 BASE_VERIFICATION_INTERVAL_S = 86_400
+_SELECTION_RESERVE_BYTES = 32 << 10
 
 _NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})(?:-([1-9]))?\.safetensors")
 
@@ -182,13 +183,14 @@ class ModelStore:
         """Return the server's copy, if the file still equals that."""
         return map_sealed_copy(get_base_path(self._directory, digest))[0]
 
-    def check_writable(self, byte_count: int) -> None:
+    def check_writable(self, byte_count: int, *, durable: bool = True) -> None:
         """Raise `OSError` unless the disk can store `byte_count` more bytes."""
         create_directory(self._directory)
         with tempfile.TemporaryFile(dir=self._directory) as file:
             file.write(bytes(byte_count))
             file.flush()
-            os.fsync(file.fileno())
+            if durable:
+                os.fsync(file.fileno())
 
     def write_base(self, digest: str, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
@@ -214,6 +216,9 @@ class ModelStore:
 
     def derive_models(self, model: Model, sources: Mapping[ModelFile, ModelSource]) -> None:
         """Make the files durable, or raise `InvalidModelError` before any of them has its name."""
+        # Links succeed on a full disk, and the box would hold a version that it cannot announce.
+        if not any(source.deltas for source in sources.values()):
+            self.check_writable(_SELECTION_RESERVE_BYTES, durable=False)
         with contextlib.ExitStack() as stack:
             # Its exits run in reverse, so no variant has its name before its stable model has.
             for file in sorted(sources, reverse=True):
