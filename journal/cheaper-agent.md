@@ -27,6 +27,23 @@ python benchmarks/box/installs.py
 An install is the excess over a round with no new version. `installs.py` has no TLS, so it omits the check of the replicas' signature. Before these changes the agent took 38.9 us, in one run.
 "Now" includes other changes of the same days. Each run's late requests fell within 0.15 s, and 95% of them overlapped a stall of a core; the run before these changes had 159.
 
+Unchanged models have since become about 1 ms dearer, 5.7 ms in one run: the agent [hashes them](bug-damaged-model-is-linked.md), and [checks for a full disk](bug-unwritable-disk-keeps-variant.md).
+
+## Do installs cause the late requests?
+
+Four more runs of that scenario, sampled by `perf` at 500 Hz on each core, did not show that. In two of them, `mirabel publish` gave all 75 boxes a changed model about every 10 s.
+
+| Run | Late | Longest stall | When they were late |
+| --- | --- | --- | --- |
+| As above | 0 | 16 ms | |
+| As above | 37 | 12 ms | Second 104, 7 s after the last swap of any box |
+| With publishes, 783 swaps | 0 | 5 ms | |
+| With publishes, and `--stall 0.05` | 24 | 6 ms, and the injected ones | Seconds 15 and 104, each over 2 s from any swap |
+
+The burst of 37 was in 13 stalls of 3 to 12 ms, on all three cores at once. The profiler's timer interrupts were missing in them too, which suggests the hypervisor.
+The earlier bursts also came at seconds 96 to 106, one of them with 0.5.0. All boxes train in the round that begins then: the cores were 3% idle for 5 s, against about 30% before.
+Whether busy vCPUs provoke such stalls was not tested.
+
 ## Where the time went
 
 The profile was flat: 55% Python, 24% the kernel and 13% NumPy. The table has each activity's thread CPU time in real agents, in us for each box and second; 100 is about 1 us for each answer.
