@@ -103,3 +103,12 @@ def test_alignment_that_keeps_a_dominant_class_and_gains_the_others_is_uploaded_
         ]
         aligner._finish_batch(np.ones((2, 1)))
     assert (aligner.estimate and aligner.estimate.changes.mean()) == expected
+
+
+def test_dominant_class_of_ten_that_gains_as_many_answers_as_it_loses_is_kept_on_average():
+    rows = np.arange(192)
+    labels = np.where(rows < 120, 0, rows % 9 + 1)
+    stable = np.where((rows < 6) | (rows >= 120), 1, 0)
+    aligned = np.where((rows >= 6) & (rows < 12), 1, labels)
+    arrays = [item[None] for item in (stable, aligned, rows % 10)]
+    assert not may_lose_answers([TaskSpec("task", 10)], *arrays, standard_error_count=0.0)
