@@ -49,15 +49,19 @@ def test_library_code_is_resident_before_the_first_request(tmp_path):
     assert all(item.rss == item.size for item in code)
 
 
-def test_spare_time_is_the_idle_and_niced_time_of_the_allowed_cores(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("niceness", "expected"), [(0, 0.2), (5, 0.1)])
+def test_spare_time_is_the_idle_and_niced_time_of_the_allowed_cores(
+    tmp_path, monkeypatch, niceness, expected
+):
     def write_ticks(*lines):
         path.write_text("\n".join(["cpu  9 9 9 9 9 9 9 9", *lines, "intr 5 0"]))
 
     path = tmp_path / "stat"
     monkeypatch.setattr("mirabel.box.serving.priority.Path", lambda _: path)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {1})
+    monkeypatch.setattr(os, "nice", lambda _: niceness)
     write_ticks("cpu0 0 0 0 50 0 0 0 0", "cpu1 10 0 0 30 0 0 0 0")
     fractions = generate_spare_fractions()
     assert next(fractions) == 0.75
     write_ticks("cpu0 0 0 0 150 0 0 0 0", "cpu1 60 10 20 35 5 0 0 10")
-    assert next(fractions) == 0.2
+    assert next(fractions) == expected

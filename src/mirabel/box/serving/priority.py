@@ -107,7 +107,9 @@ def generate_spare_fractions() -> Iterator[float]:
     """Yield the part of this thread's cores that was spare since the previous value.
 
     That is their idle time and that of niced threads, such as trainers, which yield to a server.
+    If this thread is niced too, that count includes the servers, so only idle time is spare.
     """
+    is_niced = os.nice(0) > 0
     cores, spare_ticks, total_ticks = {b"cpu%d" % core for core in os.sched_getaffinity(0)}, 0, 0
     with contextlib.suppress(OSError), Path("/proc/stat").open("rb") as file:
         while True:
@@ -117,7 +119,7 @@ def generate_spare_fractions() -> Iterator[float]:
                 name, *fields = line.split()
                 if name in cores:  # user, nice, system, idle, iowait, irq, softirq and steal
                     ticks = [*map(int, fields[:8])]
-                    spare_ticks += ticks[1] + ticks[3] + ticks[4]
+                    spare_ticks += ticks[3] + ticks[4] + (0 if is_niced else ticks[1])
                     total_ticks += sum(ticks)
             yield (spare_ticks - previous[0]) / max(total_ticks - previous[1], 1)
     yield from itertools.repeat(0.0)
