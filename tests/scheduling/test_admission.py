@@ -199,3 +199,13 @@ def test_overtaken_requests_are_on_time_although_the_speed_of_workers_varies(see
         device, requests, lambda start_s: 1 + 0.8 * (start_s % 0.5 > 0.35)
     )
     assert not np.any(latencies_s > [request.timeout_s for request in requests])
+
+
+def test_light_task_gets_the_time_that_a_higher_priority_leaves():
+    device, generator = Device(0.0003, 0.001), np.random.default_rng(0)
+    requests = draw_requests(generator, 0.92 * device.rows_per_s, DURATION_S, Request(0))
+    requests = sorted(requests + draw_requests(generator, 20, DURATION_S, Request(0, 1, 5)))
+    is_answered = np.isfinite(simulate_requests(device, requests))
+    is_light = np.array([request.task == 1 for request in requests])
+    assert is_answered[~is_light].all()
+    assert is_answered[is_light].mean() > 0.9

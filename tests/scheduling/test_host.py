@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from mirabel.scheduling.host import HostModel
+from mirabel.scheduling.settings import TaskServingSettings
 from tests.support.scheduling import draw_arrivals, simulate_box
 
 
@@ -108,3 +109,20 @@ def test_recurring_waits_widen_the_margin_while_the_host_has_spare_time(spare_fr
     assert host.margin_s == pytest.approx(margin_s)
     host.update_margin(0.001, 10.0)
     assert host.margin_s == 0.03
+
+
+@pytest.mark.parametrize("rate_per_s", [20, 180])
+def test_wider_margin_refuses_no_more_urgent_requests(rate_per_s):
+    def record_long_wait(server, now_s):
+        server.core.host._record_long_wait(now_s)
+
+    arrivals_s, tasks = draw_arrivals((rate_per_s, 7), 20)
+    options = {
+        "timeouts_s": np.where(tasks == 1, 0.06, 0.15).tolist(),
+        "priorities": {(1,): 1},
+        "tasks": {"road_hazards": TaskServingSettings(priority=1, deadline_ms=60)},
+        "target_latency_ms": 90,
+    }
+    outcomes = simulate_box(arrivals_s, tasks, on_tick=record_long_wait, **options)
+    assert outcomes.get_refused_fraction(tasks == 1) < 0.02
+    assert np.nanmax(outcomes.latencies_s[tasks == 1]) < 0.06

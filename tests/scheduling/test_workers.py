@@ -81,6 +81,16 @@ def test_allowance_of_a_drift_gives_one_core_to_the_trainer(worker_count, load):
     assert sum(idle_times_s) / DURATION_S > 0.8 * extra_fraction * load * worker_count
 
 
+def test_overload_of_the_highest_priority_gives_the_trainer_its_allowance():
+    arguments = (2, [5, 1.3 * compute_capacity(2)], [DEADLINE_S, DEADLINE_S])
+    _, steady_s, _ = simulate_workers(*arguments)
+    _, drifting_s, _ = simulate_workers(*arguments, idle_times_s=(idle_times_s := []))
+    assert np.nanmax(drifting_s) <= DEADLINE_S
+    extra_fraction = np.isnan(drifting_s).mean() - np.isnan(steady_s).mean()
+    assert 0.02 < extra_fraction < 7 * 0.015
+    assert sum(idle_times_s) / DURATION_S > 0.8 * extra_fraction * 1.3 * 2
+
+
 def test_drift_refuses_nothing_more_while_the_workers_have_idle_time():
     arguments = (4, [0.93 * compute_capacity(4)], [DEADLINE_S])
     drifting_s, *_ = simulate_workers(*arguments, idle_times_s=[])

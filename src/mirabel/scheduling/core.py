@@ -194,7 +194,8 @@ class ServingCore(Generic[R]):
         arrivals.offered_row_count += row_count
         if has_priorities := priority != DEFAULT_PRIORITY or priorities.is_active:
             priorities.record_offer(priority, route, work_s, now_s)
-        margin_s = host.margin_s
+        # With the margin for recurring waits, a short timeout could not wait for a read or a batch.
+        margin_s = host.margin_min_s if has_timeout and host.wait_margin_s else host.margin_s
         if host.is_stopping:
             margin_s = host.compute_margin(deadline_s, now_s, self.is_replaying)
         if self._target_s and (delay_s := arrivals.estimate_client_delay(arrival_s)) > margin_s:
@@ -235,7 +236,9 @@ class ServingCore(Generic[R]):
                 slack_fraction = OVERLOAD_SLACK_FRACTION if is_overloaded else SLACK_FRACTION
             slack_fraction += worker_fraction
             if has_priorities and (higher_s := priorities.get_higher_timeout(priority)) < math.inf:
-                if priority > priorities.overloaded_from:
+                # Without overhead, a device has time left until its utilization reaches 1.
+                is_full = self._has_overhead or self.utilization > 1
+                if is_full and priority > priorities.overloaded_from:
                     return self._refuse_rows("overload", row_count, work_s, time_s)
                 has_higher = True
                 timeout_s = deadline_s - arrival_s
@@ -557,8 +560,10 @@ class ServingCore(Generic[R]):
                 return True
         elif self._may_wait and budget.may_reserve and self.utilization > 1:
             wait_s = self._deadline_s
-            higher_s = self._priorities.get_higher_timeout(DEFAULT_PRIORITY)
-            reserve_s = self._compute_reserve(DEFAULT_PRIORITY, wait_s, wait_s, wait_s, higher_s)
+            # The priority that overloads the device pays, so only those above it need a reserve.
+            priority = int(min(DEFAULT_PRIORITY, self._priorities.overloaded_from))
+            higher_s = self._priorities.get_higher_timeout(priority)
+            reserve_s = self._compute_reserve(priority, wait_s, wait_s, wait_s, higher_s)
             for duration_s in (self._deadline_s, self._deadline_s / 3):
                 plan.withheld_until_s = now_s + duration_s
                 if plan.compute_slack(now_s) >= reserve_s:
