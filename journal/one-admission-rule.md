@@ -46,3 +46,11 @@ A two-core INT8 box on a busy host got about 2,700 mixed requests/s, of which it
 | Half of its wait, always and after overtaking; the mean slowdown | 0, 0, 0 and 2 | 0 of 13 |
 
 The two changes of the last row were not measured apart. At 90% of the capacity, virtual time shows 0.7% refusals with 8 ms rows in place of 0.3%, and 8.6% with 33 ms rows in place of 6.8%.
+
+**Urgent requests pay for that slack if rows are slow.** Beside twice the capacity, two workers answer this share of 7 hazards/s with 60 ms, in virtual time. A real box with requests of 28 ms answered 76%, against 96% (29 hazards each).
+A smaller slack was not tried, since it risks late answers.
+
+| A row, ms | 20 | 23 | 26 | 30 | 33 |
+| --- | --- | --- | --- | --- | --- |
+| Without the slack | 100% | 99% | 97% | 79% | 71% |
+| With it | 99% | 92% | 81% | 67% | 52% |
