@@ -119,6 +119,10 @@ Refusals were also 5.6% against 2.0% from 270 s on, when both builds have whole 
 - **The second round counted 1,018 updates, where a cohort has 300,** and 100 trainers were late for it. Probably it ends before the new variant's boxes have reported and heard their threshold. It committed after 3.4 s.
 - **An early upload takes 1.6 s, against 0.7 s,** now that a cohort sends within about a second. So the first close still took 2.8 s, and six uploads of the early rounds were accepted but late.
 
+## Third table: 6,000 real boxes
+
+**The question**, which one machine cannot answer: with the cheaper agent, the batched copies and the cohort's fixes, do 90% of the drifted boxes serve a repaired model within twice the limit, on the 24 machines that should just hold the fleet?
+
 ## What stands in the way
 
 The aim of twice the limit is missed by 3.5 s at the 90%, and just met by the median box.
