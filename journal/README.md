@@ -60,6 +60,7 @@ The other entries follow, by subject.
 
 - [The optimiser on the box](local-optimizer.md)
 - [Re-centring the first layer at a drift](recentering.md)
+- [The length of the update that founds a variant](founding-update.md)
 - [From the average to the next version](server-step.md)
 - [How much each update counts](aggregation-weights.md)
 - [Adaptation between commits](adaptation.md)
