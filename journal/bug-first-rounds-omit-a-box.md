@@ -18,15 +18,22 @@
 the second commit came 6 s later. We removed it.
 
 **Results.** No round was rejected in over twenty runs since the first fix, with which seven of nine runs with labels met the limit, three of them with that wait. The agent and the learner had other changes between the runs.
-After the last fix, the test with labels passed 4 of 9 runs. Its failures left the count task at 39 to 60% wrong, from 77%. So the later fixes remove their own causes, but show no gain in the rate. The test without labels passed 11 of its last 12.
+After those five fixes, the test with labels passed 4 of 9 runs, and the one without passed 11 of 12.
+
+**Four more causes** came from traces of the views, the alignment's passes and the discarded steps. The first three have their own files: [labels from before the drift made it normal](bug-drift-becomes-normal-view.md),
+[a stale view](bug-stale-view-in-early-round.md) and [a discarded fit](bug-late-switch-discards-fit.md). With those fixed, and two tests at a time on three cores, the test with labels passed 10 of 12 runs (39 and 44% wrong against a limit of 38.5%).
+The one without labels passed 9 of 12. Every task still ended below its first error in all 24. We first suspected the cache of camera matches, but the traces showed no part of it.
+
+The fourth is the alignment's choice of class mix. In fog, the pass with the stable model's one answer is by chance the more confident in some batches. In one run, the second round took a task from 0 to 54% wrong.
+In a near tie, the window's batches now decide. In 12 runs, 26 of 255 batches aligned to that answer, while that pass was the more confident in 44. The count task ended at a median of 47% wrong, for 62%, and 11 of the 12 met the limit.
+Those runs were three at a time, on the test's own scenario and with a stored version 1. The rule has not been measured on ResNet-18, or for a crowd that arrives during a drift.
 
 **Open.**
 
-- One box's labels alarm, and its camera is never judged to have drifted. It then has no alignment, and founds a variant of its own from under 100 labels. This was three of five failures that we examined, and appeared only in the later
-  runs. The cause is not established.
-- A box can still have too few frames or labels by the end of a first round of 3 s. The other two then get a private variant, and in the second round it may only align.
-- Without labels, a box whose alignment is withheld learns nothing. In fog, up to a third of the batches align to the stable model's one answer, since that pass is by chance the more confident.
-  A first batch of that kind looks like a crowd, and later ones weaken the estimate. Choosing the class mix over the whole window was not tried.
+- Over half of one box's frames have the class that the stable model answers at night, so its alignment is withheld until 16 of its frames have labels. It can then miss a first round of 3 s.
+  The other two get a private variant, and in the second round it only aligns, and founds its own.
+- Without labels, a box whose first batches align to the stable model's one answer looks like a crowd, and learns nothing.
+- If two of the three boxes fit with frozen statistics, the second round can end just above the limit: 39 and 40% in two runs.
 
-**Tests.** `test_few_boxes_that_train_in_both_ways_count_and_publish_no_statistics`, `test_alignment_replaces_the_steps_on_few_labels_that_preceded_it`, `test_only_an_alarmed_box_withdraws_its_announcement_at_once`, and the last two of
+**Tests.** `test_earlier_batches_choose_the_class_mix_only_in_a_near_tie`, `test_few_boxes_that_train_in_both_ways_count_and_publish_no_statistics`, `test_alignment_replaces_the_steps_on_few_labels_that_preceded_it`, `test_only_an_alarmed_box_withdraws_its_announcement_at_once`, and the last two of
 `tests/box/training/test_alignment_timing.py`. The two runs keep their limits in `tests/known_issues/test_first_rounds.py`.

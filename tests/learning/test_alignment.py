@@ -204,3 +204,18 @@ def test_operator_is_told_if_the_gate_is_too_small_for_alignment():
     )
     assert CLASS_MOMENTS not in weights
     assert "since learning without them needs 64 rows of gate data, and there are 32" in note
+
+
+@pytest.mark.parametrize(
+    ("gain", "earlier_gains", "expected"),
+    [
+        (-0.02, (), False),
+        (0.02, (), True),
+        (-0.02, (0.05, 0.03), True),
+        (0.02, (-0.05, -0.03), False),
+        (-0.1, (0.08, 0.08), False),
+    ],
+)
+def test_earlier_batches_choose_the_class_mix_only_in_a_near_tie(gain, earlier_gains, expected):
+    noise = np.resize([0.15, -0.15], alignment.BATCH_SIZE)
+    assert alignment.prefers_gate_mix(gain + noise, [x + noise for x in earlier_gains]) == expected

@@ -3,12 +3,13 @@
 A batch takes four forward passes. The first gives the stable model's answers. The others correct
 the layers in order, toward the moments of a class mix. Answers that are all alike may be a crowd or
 the drift's doing, so the second pass takes their mix and the third the gate's. The last takes the
-mix that the more confident of those two answered.
+mix that the more confident of those two answered. In a near tie, the window's batches decide.
 Every batch starts from the stable model, so errors cannot accumulate. See journal/alignment.md.
 """
 
 import math
 from collections import deque
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -42,6 +43,7 @@ _CONFIDENCE_GAIN_MIN = 0.005
 _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN = 0.1, 0.4
 # Of McNemar's test on labelled frames. It is high, since successive frames are often alike.
 _LABEL_Z_SCORE_MIN = 3.0
+_MIX_STANDARD_ERROR_COUNT = 2.5  # by which one batch overrules the window's choice of mix
 
 
 class Estimate(NamedTuple):
@@ -80,6 +82,7 @@ class Aligner:
         self._answers: list[_Answers] = []  # of that batch's passes so far
         self._changes = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
         self._confidence_gains = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
+        self._mix_gains = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)  # third pass over second
         self._labels = deque[Array](maxlen=_WINDOW_BATCH_COUNT)  # of the first and the last pass
         self._round_batch_count = 0
         self.estimate: Estimate | None = None  # `None` if it has nothing to upload
@@ -143,8 +146,12 @@ class Aligner:
         targets = np.zeros((2, 0), np.float32)
         if self._answers:
             tasks, gate_labels = self._model.spec.tasks, stable[scales.ANCHOR_LABELS]
-            best = max(self._answers[1:] or self._answers, key=lambda item: item.confidences.mean())
-            labels = gate_labels if len(self._answers) == 2 else best.labels
+            labels = gate_labels if len(self._answers) == 2 else self._answers[-1].labels
+            if len(self._answers) == _PASS_COUNT - 1:
+                gains = self._answers[2].confidences - self._answers[1].confidences
+                if not prefers_gate_mix(gains, self._mix_gains):
+                    labels = self._answers[1].labels
+                self._mix_gains.append(np.nan_to_num(gains))
             mix = estimate_mix(tasks, labels, gate_labels)
             targets = predict_moments(stable[CLASS_MOMENTS], mix)
 
@@ -244,6 +251,13 @@ class Aligner:
                 flags = probabilities[:, : task.class_count]
                 confidences.append(np.maximum(flags, 1 - flags).mean(axis=1))
         return _Answers(narrow_labels(np.stack(labels)), np.mean(confidences, axis=0))
+
+
+def prefers_gate_mix(gains: FloatArray, earlier_gains: Iterable[FloatArray]) -> bool:
+    """Each array has a batch's confidences under the gate's mix, minus those under its own."""
+    if abs(gains.mean()) > _MIX_STANDARD_ERROR_COUNT * gains.std() / math.sqrt(len(gains)):
+        return bool(gains.mean() > 0)
+    return bool(np.concatenate([*earlier_gains, gains]).mean() > 0)
 
 
 def _compute_changes(
