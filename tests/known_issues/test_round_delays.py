@@ -1,4 +1,6 @@
-"""Rounds that close late, in virtual time."""
+"""Rounds that close late, or without an update that a failure has delayed."""
+
+import math
 
 from tests.coordinator.test_round_timer import (
     ScheduledUploads,
@@ -12,3 +14,11 @@ from tests.support.known_issues import mark_known_issue
 def test_round_with_three_slow_uploads_of_23_closes_within_5_s():
     slow = ScheduledUploads([100] * 3)
     assert measure_close_delay_s(a=ScheduledUploads([-5] * 20), b=slow) <= 5
+
+
+@mark_known_issue("the closer cannot tell a second transfer from one that its own link makes late")
+def test_second_transfer_after_a_crash_counts_in_a_large_round():
+    delay_s = measure_close_delay_s(
+        a=ScheduledUploads([-1] * 1000 + [13]), b=ScheduledUploads(silence_s=(-30, math.inf))
+    )
+    assert delay_s >= 13
