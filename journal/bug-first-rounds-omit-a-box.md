@@ -27,6 +27,7 @@ The one without labels passed 9 of 12. Every task still ended below its first er
 The fourth is the alignment's choice of class mix. In fog, the pass with the stable model's one answer is by chance the more confident in some batches. In one run, the second round took a task from 0 to 54% wrong.
 In a near tie, the window's batches now decide. In 12 runs, 26 of 255 batches aligned to that answer, while that pass was the more confident in 44. The count task ended at a median of 47% wrong, for 62%, and 11 of the 12 met the limit.
 Those runs were three at a time, on the test's own scenario and with a stored version 1. The rule has not been measured on ResNet-18, or for a crowd that arrives during a drift.
+Both tests then passed 8 runs of 8. They remain expected failures, since the causes below remain.
 
 **Open.**
 
