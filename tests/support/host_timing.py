@@ -71,6 +71,11 @@ def prioritize_session():
 
 def run_scenario(scenario_file, output_directory, *options, cwd=None):
     """Return the summary of `mirabel run`, which must pass but for replies that a stall delayed."""
+    return run_scenario_with_stalls(scenario_file, output_directory, *options, cwd=cwd)[0]
+
+
+def run_scenario_with_stalls(scenario_file, output_directory, *options, cwd=None):
+    """Also return the start and end of each core's stalls, in the time of the scenario."""
     arguments = ("run", scenario_file, "--output-dir", output_directory, "--keep-data", *options)
     with record_core_stalls() as stalls:
         result = subprocess.run(
@@ -90,7 +95,8 @@ def run_scenario(scenario_file, output_directory, *options, cwd=None):
     explanations, request_count = explain_late_replies(output_directory, stalls)
     assert all(explanations), output
     assert len(explanations) <= EXCUSED_FRACTION_MAX * request_count, output
-    return summary
+    origin_s = RunClock(output_directory / "cluster/clock").get_origin_s()
+    return summary, [(stall.start_s - origin_s, stall.end_s - origin_s) for stall in stalls]
 
 
 def explain_late_replies(output_directory, stalls):

@@ -54,6 +54,12 @@ class Meter:
     def get_batch_duration(self, row_count: int) -> float:
         return (self._overhead_units + self._row_units * row_count) / self._serving_units_per_s
 
+    def charge_past_batch(self, row_count: int) -> float:
+        """Count a batch from before the idle account began, and return its duration."""
+        duration_s = self.get_batch_duration(row_count)
+        self.busy_s += duration_s * (self._serving_share or 1.0)
+        return duration_s
+
     def start_batch(self, row_count: int, now_s: float) -> float:
         """Occupy the device, which must be free, and return the batch's completion time."""
         duration_s = self.get_batch_duration(row_count)

@@ -23,7 +23,7 @@ class VirtualServer:
         get_resume_time: Callable[[float], float] | None = None,
     ) -> None:
         """`get_resume_time(time_s)` is when a process that is woken at `time_s` gets the CPU."""
-        latency = calibrate_latency(meter.get_batch_duration, deadline_s, settings.batch_rows_max)
+        latency = calibrate_latency(meter.charge_past_batch, deadline_s, settings.batch_rows_max)
         self.core = ServingCore[int](settings, deadline_s, latency)
         self.core.is_replaying = True
         self.meter = meter
