@@ -211,6 +211,7 @@ def prepare_restore(
     for path in other_files:
         with first_file.open("rb") as source, open_replacement(path, mode=0o600) as file:
             shutil.copyfileobj(source, file)
+    records.write_restore(first_version)
     table = f'[restore]\nbackup_file = "{BACKUP_FILE_NAME}"\nfirst_version = {first_version}\n'
     for config_file in configs:
         # Editing the text preserves the operator's comments and the relative paths.

@@ -57,19 +57,28 @@ class ChangeRecords:
             self.write_token(token_id, token)
         for token_id, version in other.read_token_revocations(max(numbers)).items():
             self.write_token_revocation(token_id, version)
-        for version, target_version in other.read_rollbacks().items():
-            if not is_drill or version < restored_version:
-                self.write_rollback(version, target_version)
-        if (version := other.read_canary_end_version()) and (
-            not is_drill or version < restored_version
-        ):
-            self.write_canary_end_version(version)
+        self._import_withdrawals(other, history, restored_version)
         if tasks := other.read_tasks():
             self.write_tasks(tasks)
         if (time_s := other.read_small_steps_time_s()) > self.read_small_steps_time_s():
             _write_json(self._directory / "small-steps-time", time_s)
         if other.read_small_steps() is False:
             self.write_small_steps(False)
+
+    def _import_withdrawals(
+        self, other: Self, history: FleetHistory, restored_version: int
+    ) -> None:
+        """A version belongs to the last restore up to it, and any of those may be a drill."""
+        numbers, boxes = {0, restored_version, *other.read_restores()}, other.read_boxes().values()
+
+        def is_of_drill(version: int) -> bool:
+            return history.is_drill(max(item for item in numbers if item <= version), boxes)
+
+        for version, target_version in other.read_rollbacks().items():
+            if not is_of_drill(version):
+                self.write_rollback(version, target_version)
+        if (version := other.read_canary_end_version()) and not is_of_drill(version):
+            self.write_canary_end_version(version)
 
     def write_box(self, box_id: str, record: BoxSnapshot) -> None:
         with self._lock_records():
@@ -138,6 +147,13 @@ class ChangeRecords:
     def read_restored_version(self) -> int:
         """Return the highest first version of the imported directories' restores."""
         return read_record(self._directory / "restored-version", int) or 0
+
+    def write_restore(self, first_version: int) -> None:
+        _write_json(self._directory / "restores" / str(first_version), first_version)
+
+    def read_restores(self) -> set[int]:
+        """Return the first version of each restore that ran with this directory."""
+        return set(_read_directory(self._directory / "restores", int).values())
 
     def write_rollback(self, version: int, target_version: int) -> None:
         """`version` has the models of `target_version`."""

@@ -3,10 +3,13 @@
 import asyncio
 import random
 import shutil
+import time
 
 import pytest
 
-from mirabel.cluster.backups import import_records, write_backup
+from mirabel.cluster.backups import import_records, prepare_restore, write_backup
+from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.withdrawals import find_rollback_target
@@ -118,3 +121,24 @@ def test_restored_version_is_the_newest_saved_ancestor_of_the_last_one():
                 ancestor = parents[ancestor]
             target = find_rollback_target(rollbacks, saved_version) or saved_version
             assert min(target, saved_version) == ancestor
+
+
+@pytest.mark.parametrize("backup_index", [1, 2])
+async def test_restore_repeats_no_withdrawal_of_an_earlier_drill(replica, tmp_path, backup_index):
+    """Two drills use one directory. The backup follows the first `backup_index` of them."""
+    await run_command(replica, "publish", write_model(replica, "next")[1])
+    await run_command(replica, "publish", write_model(replica, "last")[1], "--canary", "group=a")
+    expected = (await asyncio.to_thread(replica.operator.freeze_fleet)).model
+    path, other = await save_backup(replica), FleetLayout(tmp_path / "copy")
+    for directory in ("operator", "nodes"):
+        shutil.copytree(replica.layout.directory / directory, other.directory / directory)
+    [config] = read_coordinator_configs(other).values()
+    first_version, records = int(time.time()) - 100, ChangeRecords(other.operator_config_file)
+    for version in (first_version, first_version + (50 if backup_index == 2 else 200)):
+        shutil.rmtree(config.data_dir, ignore_errors=True)
+        prepare_restore(other, path, version)
+    records.write_rollback(first_version + 1, 1)
+    records.write_canary_end_version(first_version + 1)
+    import_records(replica.layout, other, path)
+    model = (await restore_and_resume(replica, path, first_version + 300)).model
+    assert (model.digest, len(model.variants)) == (expected.digest, 1)
