@@ -1,7 +1,8 @@
-"""Rounds that close late, or without an update that a failure has delayed."""
+"""Rounds that close late, or without the updates of some boxes."""
 
 import math
 
+from tests.coordinator.test_early_rounds import ROUND, ShorteningNode
 from tests.coordinator.test_round_timer import (
     ScheduledUploads,
     measure_close_delay_s,
@@ -22,3 +23,11 @@ def test_second_transfer_after_a_crash_counts_in_a_large_round():
         a=ScheduledUploads([-1] * 1000 + [13]), b=ScheduledUploads(silence_s=(-30, math.inf))
     )
     assert delay_s >= 13
+
+
+@mark_known_issue("a heartbeat does not say whether its early round predates the freeze")
+async def test_resumed_round_is_not_early_beside_a_replica_of_0_5_0():
+    node = ShorteningNode()
+    for sequence, is_frozen in ((1, False), (2, True), (3, False)):
+        node.receive_heartbeat(sequence, is_frozen, early_round=ROUND)  # as that release sends it
+    assert not node.is_round_early

@@ -3,6 +3,7 @@
 import contextlib
 
 import numpy as np
+import pytest
 import torch
 
 from mirabel.common.errors import InputError
@@ -12,6 +13,7 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.runtime import torch_scales
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
 from tests.learning.test_hidden_control_flow import INPUTS, create_backbone
+from tests.learning.test_mask_columns import read_column
 from tests.support.known_issues import mark_known_issue
 from tests.support.scales import SCALES_POLICY, create_frames, create_spec
 
@@ -58,3 +60,17 @@ def test_pass_that_is_imprecise_in_bfloat16_runs_in_float32(monkeypatch):
     expected = compute_features(has_bfloat16=False)
     error = np.linalg.norm(compute_features(has_bfloat16=True) - expected)
     assert error / np.linalg.norm(expected) < 0.05
+
+
+@mark_known_issue("only a column of two words, with a mask's usual lengths, is taken for masks")
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("ja;nein;nein", "nein;ja", "nein;unklar;ja"),
+        ("ja", "nein;ja;nein", "nein", "nein;nein;ja", "ja;ja"),
+    ],
+)
+def test_ragged_masks_with_a_third_word_or_single_items_do_not_become_class_names(tmp_path, cells):
+    with contextlib.suppress(InputError):  # a refusal is right too
+        class_names, _ = read_column(tmp_path, *cells)
+        assert "nein" not in class_names
