@@ -39,7 +39,7 @@ The other entries follow, by subject.
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
 - [Bounding the work that a body causes](untrusted-bodies.md)
 - [A cheaper request](cheaper-request.md)
-- [The server's CPU time for each answer, a fourth attempt](answer-cost.md)
+- [The server's CPU time for each answer, a fourth attempt](answer-cost.md), and [that of a gRPC call](grpc-cpu-time.md)
 - [1,000 boxes on 32 cores](thousand-boxes.md), and [what the fixes of 0.6.0 cost them](cost-of-0.6.0.md)
 - [A smaller model for surges](surge-model.md), which is not built
 - [Priorities and shorter deadlines](request-priorities.md)
@@ -60,6 +60,7 @@ The other entries follow, by subject.
 
 - [The optimiser on the box](local-optimizer.md)
 - [Re-centring the first layer at a drift](recentering.md)
+- [The first steps of a drift](first-steps-of-a-drift.md)
 - [The length of the update that founds a variant](founding-update.md)
 - [From the average to the next version](server-step.md)
 - [How much each update counts](aggregation-weights.md)
@@ -71,6 +72,7 @@ The other entries follow, by subject.
 
 - [The agent and the trainer](box-processes.md)
 - [A cheaper agent, and cheaper installs](cheaper-agent.md)
+- [The trainer's CPU time](trainer-cpu-time.md)
 - [One agent and one trainer for the real and the simulated box](box-state-machines.md)
 - [A box that hangs, cannot write its floor, or has no clock](box-recovery.md)
 - [A box's memory](box-memory.md)
@@ -150,4 +152,4 @@ The other entries follow, by subject.
 
 ## Single bugs
 
-Since 0.5.0, a bug goes into the entry of the design that it concerns. [The earlier notes](bugs.md) have their own index.
+[The notes on single bugs](bugs.md) have their own index. The bugs of 0.5.0's development are in the entries of the designs that they concern.

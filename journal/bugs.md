@@ -300,7 +300,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
 - [Boxes waited for a silent replica while the quorum returned, and the round was lost](bug-silent-replica-hides-returned-quorum.md)
 - [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
-- [Two slow boxes keep a round open for over 15 s (open)](bug-slow-boxes-delay-a-round.md)
+- [Two slow boxes keep a round open for over 15 s (partly open)](bug-slow-boxes-delay-a-round.md)
 - [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
@@ -548,3 +548,75 @@ A note says so where a part of its bug stays open.
 - [A 16-bit TIFF in which zero is white was read as its negative](bug-white-is-zero-tiff.md)
 - [A box began to serve a model 17 s after its rollback](bug-withdrawn-model-installed-later.md)
 - [A zero update made a step of two boxes look like one of three](bug-zero-update-hides-small-step.md)
+
+## Fixed in 0.7.0
+
+These notes are new or revised. A few bugs came from this release's own changes, and were in no release.
+
+- [The simulator's agreement test failed after one stall of the host](bug-agreement-test-counts-a-stall.md)
+- [A box guessed whether a round was early, and which directive was newer](bug-box-guesses-from-directives.md)
+- [Boxes that boot together fail their first install](bug-cold-start-fails-installs.md)
+- [Learning without labels harmed cameras that see one class (partly open)](bug-crowd-alignment.md)
+- [One flipped bit made a replica exit at every start, and stopped a restarting fleet](bug-damaged-file-stops-every-start.md)
+- [A damaged model file passed into later versions](bug-damaged-model-is-linked.md)
+- [A running box lost later labels after its files were deleted (partly open)](bug-deleted-files-of-a-running-box.md)
+- [Labels from before a drift made it a camera's normal view](bug-drift-becomes-normal-view.md)
+- [A restore repeated the rollback of an earlier drill](bug-earlier-drill-rolls-back-a-restore.md)
+- [A dead decoder was not replaced, and a stopped one held a batch for 5 s](bug-failed-decoder-is-not-replaced.md)
+- [Two early rounds do not always halve a drift's error (partly open)](bug-first-rounds-omit-a-box.md)
+- [A drift's first update was often zeros](bug-first-update-is-zero.md)
+- [A drift's first updates had the weight of one label](bug-first-update-weight.md)
+- [Three tests of timing failed now and then on crowded cores](bug-flaky-timing-tests.md)
+- [Floats on another scale confirmed a model's datatype wrongly](bug-float-scale-confirms-datatype.md)
+- [A frozen fleet kept every dataset that `gate-data` had replaced](bug-frozen-fleet-keeps-gate-data.md)
+- [A full disk cost a box its selection, and so its boot without coverage](bug-full-disk-deletes-selection.md)
+- [Metadata over 16 KiB ended a connection, whatever the limit](bug-grpc-large-metadata.md)
+- [One call's oversized metadata ended a whole gRPC connection](bug-grpc-metadata-ends-connection.md)
+- [One gRPC call with a long string stalled the box](bug-grpc-string-stalls-box.md)
+- [A priority that needs half of the device loses to a lower one](bug-heavy-priority-loses.md)
+- [An answer that flow control held got no status in a drain](bug-held-grpc-answer-gets-no-status.md)
+- [`fit --image-size` wrote a detection model that could not answer](bug-image-size-keeps-feature-map.md)
+- [A surge of JSON tensors shut out the other tasks](bug-json-surge-shuts-out-light-task.md)
+- [A stream of labels keeps the agent from its rounds](bug-label-surge-blocks-agent.md)
+- [After a pause, old gRPC and pipelined frames got 200 (partly open)](bug-late-answers-after-a-pause.md)
+- [A late FIN cost pooled clients their next request (partly open)](bug-late-fin-loses-requests.md)
+- [A change to batch statistics just before a round's end discarded the round's training](bug-late-switch-discards-fit.md)
+- [A lower priority was refused although the CPU had time for it](bug-lower-priority-refused-in-spare-time.md)
+- [The memory limit could end a whole gRPC connection](bug-memory-limit-ends-grpc-connection.md)
+- [An overloaded box refused new connections late (partly open)](bug-new-connections-are-refused-late.md)
+- [The round after a variant's founding ignored the cohort's size](bug-new-variant-ignores-cohort-size.md)
+- [Niced servers took their own time for spare time](bug-niced-servers-count-as-spare.md)
+- [Labels of one class collapsed a public variant (partly open)](bug-one-class-labels.md)
+- [With no gate data, labels of one class collapsed a whole model](bug-one-class-without-gate-data.md)
+- [Urgent requests delay a change of precision, and get `no_model`](bug-overtaking-drops-calibration.md)
+- [A padded PNG took 20 times its predicted time](bug-padded-png-makes-others-late.md)
+- [A flood closes without its remaining uploads if their senders pause](bug-paused-senders-end-a-flood.md)
+- [Short pauses of the replicas hold a round for a whole period](bug-pauses-hold-a-round.md)
+- [Masks in words of different lengths became class names (partly open)](bug-ragged-word-masks.md)
+- [One refused request costs half of the answers for 10 s](bug-refused-request-costs-others.md)
+- [A box took a replica's wait for its link's rate](bug-replica-wait-counts-as-transfer.md)
+- [Two replicas called thousands of reporting boxes silent](bug-report-batches-overflow.md)
+- [A request that crossed the close of its connection got no reply (partly open)](bug-request-crosses-close.md)
+- [A restore served a model that had been withdrawn after the backup (partly open)](bug-restore-revives-withdrawn-model.md)
+- [A resumed round stayed early (partly open)](bug-resumed-round-stays-early.md)
+- [A rollback brought back a canary that had been withdrawn](bug-rollback-revives-canary.md)
+- [A round closes without an upload that a crash restarted (open)](bug-second-transfer-is-cut.md)
+- [In a surge, the calls of one gRPC connection waited unread](bug-shared-connection-waits-unread.md)
+- [A reply after a short timeout was not counted as late](bug-short-timeout-lateness-uncounted.md)
+- [A shortened round invited a third of an existing variant's cohort](bug-shortened-round-shrinks-cohort.md)
+- [A few slow uploads keep a round open (partly open)](bug-slow-boxes-delay-a-round.md)
+- [A slow CPU made valid PNG files invalid (partly open)](bug-slow-cpu-refuses-valid-png.md)
+- [The agent could recover a snapshot that mixed two steps](bug-snapshot-sequence-reused.md)
+- [A box began an early round with its view from before the drift](bug-stale-view-in-early-round.md)
+- [Short stalls make boxes shed load on idle cores](bug-stalls-shed-load.md)
+- [Standardised floats confirmed the wrong datatype of a model file](bug-standardised-floats-confirm-datatype.md)
+- [A starved trainer reported `nothing_new`](bug-starved-trainer-reports-nothing-new.md)
+- [Boxes that could not upload filled the cohort](bug-stuck-boxes-fill-cohort.md)
+- [A closer's successor omits accepted updates](bug-successor-omits-accepted-updates.md)
+- [A timely update is rejected as `after_gate` (partly open)](bug-timely-update-rejected-after-gate.md)
+- [Connections that timed out together made other clients late](bug-timeouts-expire-together.md)
+- [Two priorities halve an overloaded box's answers](bug-two-priorities-halve-throughput.md)
+- [A version that could not be announced kept a camera on its variant (partly open)](bug-unwritable-disk-keeps-variant.md)
+- [With several workers, an overload of a high priority left no time for learning](bug-urgent-overload-gets-no-allowance.md)
+- [The margin for recurring waits refused urgent requests on a quiet box](bug-wider-margin-refuses-urgent-requests.md)
+- [An overloaded box with several workers fails admitted requests (partly open)](bug-workers-fail-admitted-requests.md)

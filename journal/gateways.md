@@ -105,6 +105,23 @@ Twice the gateways, each of one process and apart from the replicas, with twice 
 15,000 boxes that start within a minute and each download 2 MB all had it after 60.1 s, with 3.4 of the servers' 4 cores busy. A second round of 50,000 with no fault took 6.5 s
 to reach 99%, and the boxes with a drift were no earlier. The emulator's event loops lagged by 1.9 s in both such rounds, so the gateways' own limit is not known.
 
+### 50,000 boxes after the relay of reports was fixed
+
+```sh
+python -m benchmarks.rounds.full_fleet --boxes 50000 --window-s 30 --round-trip-ms 60 --server-cores 0-14 --client-cores 15-31 OPTIONS
+```
+
+These are emulated boxes with the reference model, on 32 idle EPYC vCPUs, at 3ec5a9b1, one run each. No report failed, and no replica listed a box as silent in 176 polls.
+
+| Options | Fault | Commit after the round's end | Uploads counted |
+| --- | --- | --- | --- |
+| `--gateways 8 --workers 0 --faults none` | None | 0.7 s | 309 of 309 |
+| `--workers 4 --faults none kill` | None | 0.7 s | 309 of 309 |
+| | Killed | 2.6 s | 277 of 277 |
+
+0.5.0's replicas passed the first of these too, with 0.8 s, so these runs do not show [the fix](bug-report-batches-overflow.md). An independent test (a model) of 20,000 boxes with 64 tasks does:
+no box was listed as silent and the lag was 0.4 s, from 5,890 boxes and 30 s.
+
 ### Listing 50,000 boxes
 
 That took 1.3 s, and 3.5 s just after faults. The operator's client asks the next replica if no reply has begun within 0.1 s, and a reply began only once it was complete. So all three replicas built the whole list,
