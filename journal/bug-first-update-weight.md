@@ -1,6 +1,6 @@
 # A drift's first updates had the weight of one label
 
-**Found by** the lead developer (a model), in the records of a simulation of 220 boxes.
+**Found by** a developer (a model), in the records of a simulation of 220 boxes.
 
 **Symptom.** Over half of a first round's updates counted one label or none, often of another task. Fifty of them had the noise of 7 or 8 equal ones.
 
