@@ -37,9 +37,18 @@ def apply_withdrawals(
         or saved.version < records.read_canary_end_version()
     ):
         logger.warning("The canary of version %d has ended, so it is not restored", canary_version)
-        current = _remove_stored_canary(backup, current, blobs)
+        current = replace(current, variants=tuple(x for x in current.variants if not x.canary_tag))
     if current.version == saved.version and current.has_canary == saved.has_canary:
         return index
+    if current.details:
+        details = msgspec.json.decode(backup.read_blob(current.details), type=VersionDetails)
+        table = details.table
+        if canary_version and not current.has_canary:
+            table = remove_canary(table)
+        if current.version != saved.version and index.catalog.gate_data:
+            table = replace(table, gate_reference=None)  # it may describe replaced data
+        content = msgspec.json.encode(replace(details, table=table), order="deterministic")
+        current = replace(current, details=blobs.add_blob("details", content))
     rollout = end_rollout(index.head.rollout, "aborted", "the operator ended it after the backup")
     return replace(
         index,
@@ -63,14 +72,3 @@ def find_rollback_target(rollbacks: Mapping[int, int], saved_version: int) -> in
 
 def _find_canary_version(version: StoredVersion) -> int | None:
     return next((item.created_version for item in version.variants if item.canary_tag), None)
-
-
-def _remove_stored_canary(
-    backup: BackupReader, version: StoredVersion, blobs: NewBlobs
-) -> StoredVersion:
-    if version.details:
-        details = msgspec.json.decode(backup.read_blob(version.details), type=VersionDetails)
-        details = replace(details, table=remove_canary(details.table))
-        content = msgspec.json.encode(details, order="deterministic")
-        version = replace(version, details=blobs.add_blob("details", content))
-    return replace(version, variants=tuple(x for x in version.variants if not x.canary_tag))

@@ -4,6 +4,7 @@ import asyncio
 import random
 import shutil
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -13,9 +14,13 @@ from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.withdrawals import find_rollback_target
+from mirabel.coordinator.protocol.versions import VersionReader
+from mirabel.learning.datasets.datasets import write_dataset
 from tests.coordinator.api.test_publishing import (
     commit_updates,
     create_three_updates,
+    label_random_inputs,
+    read_directive,
     run_command,
     write_model,
 )
@@ -142,3 +147,21 @@ async def test_restore_repeats_no_withdrawal_of_an_earlier_drill(replica, tmp_pa
     import_records(replica.layout, other, path)
     model = (await restore_and_resume(replica, path, first_version + 300)).model
     assert (model.digest, len(model.variants)) == (expected.digest, 1)
+
+
+async def test_repeated_rollback_gives_no_error_rates_of_replaced_gate_data(replica, monkeypatch):
+    model, gate_file = replica.model, replica.layout.directory / "gate.npz"
+    data = label_random_inputs(
+        model, model.deserialize(replica.config.initial_model_file.read_bytes())
+    )
+    write_dataset(gate_file, model.spec, data)
+    await run_command(replica, "gate-data", gate_file)
+    await commit_round(replica)
+    write_dataset(gate_file, model.spec, data.select_rows(list(range(100))))
+    await run_command(replica, "gate-data", gate_file)
+    await commit_round(replica)
+    path = await save_backup(replica)
+    await run_command(replica, "rollback", "2")
+    monkeypatch.setattr(VersionReader, "prepare_gate", AsyncMock())  # before the new measurement
+    await restore_replica(replica, path)
+    assert not (await read_directive(replica, "box-a")).model.error_rates
