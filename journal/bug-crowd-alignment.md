@@ -32,8 +32,8 @@ because that task's aligned answers were not alike.
 at dusk, at night and under sodium light. Six refused cases had a confidence gain of 0.1 or more and no net loss of the crowd's answers, and 40% of the step gained 3 to 14 points in each. Those are now uploaded, after four batches.
 With such a gain and a net loss, that step ranged from a gain of 7 to a loss of 3. With a gain under 0.03 it mostly lost, by up to 20. Both are still refused. In 40 new cases, in fog and noise, the rule admitted three more steps, which gained 3 to 8 points.
 
-**Open: a step that loses enough of the crowd passes.** An independent test of learning (a model) gave three real boxes the pretrained ResNet-18, no labels, and fog with 75% of one class. In two runs their variants were right on
-63.7% of 813 frames against 67.0% for version 1, and on 68.1% of 160 against 70.0%. With all classes they gained 2.7 points. Only the aligned answers decide whether a class dominates, and its share of them fell from about 52% to
+**Open: a step that loses enough of the crowd passes.** An independent test of learning (a model) gave three real boxes the pretrained ResNet-18, no labels, and fog with 75% of one class. In the worst of three runs their variants were right on
+63.7% of 813 frames against 67.0% for version 1; the others lost 1.9 and 0.7 points, and two runs of an earlier build 0.4 and 2.3. With all classes they gained 2.7 points. Only the aligned answers decide whether a class dominates, and its share of them fell from about 52% to
 about 40%, which is the limit. So a step that loses a few of the crowd's answers is withheld, and one that loses more is uploaded. In one process, two of five seeds had such an estimate, which lost 2 and 7 points,
 both before and after the rule for a crowd that keeps its answers on average. In denser fog, two such estimates gained about 2 points, so withholding all of them has a cost, which was not measured.
 The test is in `tests/known_issues/test_skewed_classes.py`.
