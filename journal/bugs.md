@@ -586,6 +586,7 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [An overloaded box refused new connections late (partly open)](bug-new-connections-are-refused-late.md)
 - [The round after a variant's founding ignored the cohort's size](bug-new-variant-ignores-cohort-size.md)
 - [Niced servers took their own time for spare time](bug-niced-servers-count-as-spare.md)
+- [A camera at night can join the variant of fog (open)](bug-night-matches-fog.md)
 - [Labels of one class collapsed a public variant (partly open)](bug-one-class-labels.md)
 - [With no gate data, labels of one class collapsed a whole model](bug-one-class-without-gate-data.md)
 - [Urgent requests delay a change of precision, and get `no_model`](bug-overtaking-drops-calibration.md)
@@ -599,6 +600,7 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [A request that crossed the close of its connection got no reply (partly open)](bug-request-crosses-close.md)
 - [A restore served a model that had been withdrawn after the backup (partly open)](bug-restore-revives-withdrawn-model.md)
 - [A resumed round stayed early (partly open)](bug-resumed-round-stays-early.md)
+- [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback brought back a canary that had been withdrawn](bug-rollback-revives-canary.md)
 - [A round closes without an upload that a crash restarted (open)](bug-second-transfer-is-cut.md)
 - [In a surge, the calls of one gRPC connection waited unread](bug-shared-connection-waits-unread.md)
