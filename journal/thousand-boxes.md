@@ -3,9 +3,50 @@
 **Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
 [The manual](../docs/performance.md#1000-boxes) has the command. This entry has every series, the latest first.
 
+## c1ab1cc3 and 0.5.0
+
+[The manual](../docs/performance.md#1000-boxes) has the tables. **The goals were 60% of 0.5.0's server and agent time, and a third of the machine idle. They are missed:** the three pairs gave 92, 87 and 86%, and 8 to 19% idle.
+The whole runs took 3,236, 3,259 and 2,991 s of CPU time, against 3,782, 3,442 and 3,245; 0.5.0's first was also the first on its virtual machine. What stands in the way is [the server](answer-cost.md#what-stands-in-the-way).
+
+Most of the gain in bad answers is that trainers no longer starve: two of 0.5.0's runs had rounds with over 250 `trainer_late`. In the calmest pair it is 4.5 points.
+The second drift's first round still counted 45 to 53 of its 150 updates in the stable model, for no known reason. The first drift's counted 0 to 4 there, against 106 to 119 of 200.
+
+Earlier single runs of d7967e82, with seed 11: 38.8 and 34.4% bad answers and none late, against 46.7% for 0.5.0. With faults and `--stall 0.1`, and nothing else withheld, 5.3% were refused and **0.058% late**, where the goal is 0.01%.
+
+**The host's share and the product's.** With faults (c27f13ec), the run with 0.1% withheld had none late. In the two with 5 and 7%, 83% and 38% of the late requests overlapped a stall of a core that covers their excess.
+With `--stall 0.1` and 0.8% withheld, 4,691 of 5,011 did not: those queued behind other servers on a machine that was 7% idle, which is the product's cost. Even the calmest run's first four early rounds counted only 71 to 95% of the drifted boxes; most others reported `no_compute`.
+
 ## 66d25619, 0.4.0 and 0.1.0
 
-The manual has the table of `uneven_surges`. 0.4.0's first run was also the first on its virtual machine. Each release brings its own generator.
+The manual of 0.6.0 had this for `uneven_surges`.
+
+| | 0.5.0 | 0.4.0 | 0.1.0 |
+| --- | --- | --- | --- |
+| Bad answers, % | 42.5; 44.4; 38.8 | 69.9; 55.5; 48.9 | 45.1; 46.1; 45.5 |
+| Refused, % | 2.8; 2.8; 2.8 | 19.2; 18.1; 6.5 | 3.6; 3.7; 3.7 |
+| Late | 0; 0; 0 | 590,644; 19,868; 17,697 | 7; 58; 77, all sent late |
+| Lost | 0; 0; 0 | 1,805,721; 0; 0 | 0; 0; 0 |
+| Commits | 5; 5; 5 | 1; 3; 2 | 1; 1; 1 |
+| Server's µs per answer in the surge | 143; 159; 140 | 352; 264; 203 | 157; 180; 170 |
+| Idle CPU in the surge, % | 7.7; 3.5; 9.9 | 3.9; 3.1; 2.7 | 16.1; 6.8; 9.7 |
+| Withheld by the hypervisor, % | 0.8; 1.3; 0.1 | 2.3; 0.4; 0.4 | 0.1; 0.6; 0.6 |
+
+**The surge nearly fills the machine, so trainers can starve:** in 0.5.0's second run, the last two
+rounds counted only 5 and 1 updates. Twice that rate is [beyond its
+peak](thousand-boxes.md#beyond-the-peak). `stadium_exit` has run with 1,000 boxes only [on
+five machines](../docs/fleet-performance.md#6000-real-boxes).
+
+In three later pairs of runs, 0.6.0 had 46.5, 37.4 and 37.2% bad answers, and 0.5.0 had 44.8, 37.8 and
+36.2%, for the same CPU time. None was late or lost, except for **2,861 late** in 0.6.0's first run, which
+had 2.3% withheld. [The journal](cost-of-0.6.0.md) has each process's share.
+
+**A host that withholds more makes it collapse.** Shortly before 0.5.0, a run with 26% withheld lost 1.6
+million requests. An independent test of 0.5.0 added a flood and a crash to two uneven surges. Its three
+runs had 6.5 to 9.9% withheld, and of 23 million requests 231,429, 93,559 and 14,086 were late, 7,498,
+482 and none were lost, and 38, 21 and 20% were refused. One round committed 80 s late. In its run of
+another workload, with 0.3% withheld, 69 of 36 million were late, and two floods committed 35 and 10 s late.
+
+0.4.0's first run was also the first on its virtual machine. Each release brings its own generator.
 
 - **The gain over 0.1.0 is small:** 1.7 to 6.7 points of bad answers. The run lasts 110 s, so most of its drifted answers precede the second commit.
 - The server takes 82 to 91% of 0.1.0's time, but agents take 40 to 50 µs an answer against 12 to 15, since every box installs five versions and not one. So the machine is less idle than with 0.1.0.

@@ -123,9 +123,52 @@ Refusals were also 5.6% against 2.0% from 270 s on, when both builds have whole 
 
 **The question**, which one machine cannot answer: with the cheaper agent, the batched copies and the cohort's fixes, do 90% of the drifted boxes serve a repaired model within twice the limit, on the 24 machines that should just hold the fleet?
 
+**No.** Twenty-four machines with 8 vCPUs ran 250 boxes each, with the same links, for 280 s. cd9b1e5d ran first, and then 0.5.0 on the same machines, once each. The hypervisor withheld **14 and 15%** of the boxes' time during the repair, and 15 and 23% of the replicas'.
+
+| | Half | 90% | Last | Limit | 90% over the limit | 0.5.0: half, 90%, last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start-up, until a box serves | 10.2 s | 15.6 s | 35.7 s | 12.2 s | 1.3 | 13.9, 19.3, 28.5 |
+| **From the onset until a repaired model is served** | 20.2 s | **23.4 s** | **53.4 s** | 5 + 3.1 + 0.77 = **8.8 s** | **2.6**; the last 6.1 | 22.5, 40.4, 70.3; 4.5 times its limit |
+
+| Phase of the repair | Boxes | Half, s | 90% | Last | Why the last tenth were last | 0.5.0: half, 90%, last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Alarm | 1,686 | 7.6 | 12.5 | 25.8 | 88 withheld time; 67 waiting | 8.3, 19.2, 52.4 |
+| Invitation | 1,800 | 6.8 | 7.0 | 11.5 | 74 withheld time; 57 waiting | 8.1, 8.3, 18.3 |
+| Training | 355 | 13.1 | 14.0 | 17.6 | 20 in a run queue | 14.3, 15.2, 22.2 |
+| Upload | 355 | 14.1 | 14.9 | 18.1 | The same boxes | 16.7, 17.4, 19.8 |
+| The round's end | | 14.6 | | | | 15.8 |
+| Close, gate and swap | | 18.5 | | | Waiting for others: uploads arrived until 18.1 s | 19.9 |
+| Notice of the commit | 1,800 | 18.7 | 19.4 | 25.0 | 170 in a run queue | 20.1, 21.1, 30.8 |
+| Download and rebuild | 1,800 | 19.7 | 22.5 | 48.6 | 178 in a run queue | 22.2, 33.4, 70.1 |
+| Install | 1,800 | 20.2 | 23.4 | 53.4 | The same boxes | 22.5, 40.4, 70.3 |
+
+| Up to the repair's 90% | Computing | Sending (the network stack) | Waiting for disk | Withheld | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The boxes' machines | 61.2%: servers 39.7, generators 14.5, agents 7.9, trainers 5.0 | 4.7% | 0.5% | 14.3% | 19.1% |
+| The replicas' | 12.2% | 1.5% | 0.0% | 14.8% | 72.8% |
+
+| Of 142.5 million requests | cd9b1e5d | 0.5.0 |
+| --- | --- | --- |
+| Median; slowest 1% | 77; 119 ms | 77; 121 ms |
+| Refused | 11.1% | 13.4% |
+| Late; lost or unreachable | **355,566; 12,522** | 509,875; 25,876 |
+| The drifted task, wrong or unanswered in 60 s; in 240 s | 52.6%; 36.1% | 56.2%; 37.7% |
+| Its error by version, from 65.5% | 41.5, 30.6, 26.7, 21.3, 18.6 | 39.6, 30.3, 25.5, 20.7, 18.7 |
+| Updates in each round | 352, 345, 269, 280, 321 | 365, **773**, 280, 305, 328 |
+| Commit after the round's end, s | 3.7, 2.9, 1.9, 2.6, 1.5 | 3.7, 4.2, 3.6, 1.4, 1.3 |
+
+The models are no better than 0.5.0's here; they arrive sooner. The run was too short for an ordinary round, and the parts were not merged, so P2 to P5 were not checked.
+The drift's data may differ from the first two tables', whose version 1 erred 79%, so their 60% is not a like comparison.
+
+**A mistake gave a harder workload.** The first attempt left each machine's drift unnamed, which makes 24 different drifts. Its second to fourth rounds counted 1,364 to 1,504 updates, probably since each of up to eight variants has a cohort,
+and **committed after 7.7, 14.9 and 11.0 s**. The repair's 90% came at 24.3 s, the error fell only from 67.5 to 32.1%, and 457,806 requests were late and 23,396 lost. Those closes were not profiled.
+
 ## What stands in the way
 
-The aim of twice the limit is missed by 3.5 s at the 90%, and just met by the median box.
+In the third table, 90% of the uploads had arrived 0.3 s after the round's end, and **the close waited 3.2 s more for the rest**, from starved machines. The median box then needed 1.7 s to serve the version, and the 90% another 3.2 s, in run queues.
+With no such tails the repair would take about 17 s, or just under twice the limit. Both need idle cores, which [the server's cost](answer-cost.md#what-stands-in-the-way) denies this many boxes; a bus has them.
+
+In the second table, the aim of twice the limit was missed by 3.5 s at the 90%, and just met by the median box.
 
 | Gap of the repair | Measurement | What it would take |
 | --- | --- | --- |
