@@ -87,6 +87,18 @@ as `dense_host.py --scenario benchmarks/serving/host_overload.toml --pause-train
 The goodput at 201,000 did not improve. **What stands in the way:** each offered request takes the generator 36 µs, and a refusal takes a server about 37 (derived), of the 99 that 30 cores have at 302,000/s.
 An answer takes about 110, so under a third can be answered. Where the hypervisor or first page faults take a quarter, even refusing everything does not fit, and requests are late or lost until that ends.
 
+### 0.7.0 beside 0.5.0
+
+The same scenario ran with `--generator-cores 10` and seed 23, three times for each build, alternating. The fleet then has 22 cores, so 302,000/s is about twice its peak.
+The generator's cores were 94% busy, which confounds the late requests. Under 1% of the CPU time was withheld, apart from one interval with 3.2%.
+
+| Build | Peak on time/s | On time/s of 302,000 | Late, of the whole run | Lost |
+| --- | --- | --- | --- | --- |
+| ae872d0e | 116,000 to 171,000 | 16,000 to 57,000 | 40.2, 33.8 and 38.5% | 793, 1,098 and 782 |
+| 0.5.0 | 102,000 to 163,000 | 3,000 to 29,000 | 57.5, 44.4 and 49.1% | 3,700, 652 and 1,032 |
+
+ae872d0e had not recovered 10 s after the overload. The goal of 80% of the peak, with none lost and a recovery within 2 s, is missed.
+
 ### The kernel's 50 ms
 
 With nothing withheld, those runs had about 1,200 stalls of a core, mostly of 50 ms, and two thirds of the late requests overlapped one. The kernel gives that time to normal threads that got under 5% of a core,
