@@ -33,6 +33,10 @@ _LOGIT_RANGE = 6.0
 _STEP_COUNT_MAX = 2000
 _LABEL_FRACTION_WINDOW_S = 120.0
 _PRIOR_LABEL_COUNT = 5.0
+_REPORT_INTERVAL_MAX_S = 15.0  # of a connected box, including its tick
+# A gap between any two reports counts as at most this part of `expiry_s`. The rest is the time that
+# the other boxes have to return after the first.
+_GAP_EXPIRY_FRACTION = 1 / 6
 DEMAND_FIELD_COUNT = 5  # of `measure_demand`
 HELD_FIELD_COUNT = 2  # the first ones, which hold until the box reports again or expires
 
@@ -68,6 +72,8 @@ def measure_demand(
         return None
     rate_max = settings.box_rate_max_per_s
     count_max = rate_max * min(interval_s, settings.expiry_s)
+    # Otherwise the first box to return from an outage would outweigh the others' recent labels.
+    scale = min(max(settings.error_window_s, _REPORT_INTERVAL_MAX_S) / interval_s, 1.0)
     demand = [0.0] * (DEMAND_FIELD_COUNT * task_count)
     columns = itertools.zip_longest(
         *(report.offered, report.labelled, report.wrong, report.backlog),
@@ -86,17 +92,36 @@ def measure_demand(
         demand[task::task_count] = (
             min(offered / interval_s, rate_max),
             min(counts[3], offered, rate_max * deadline_s),
-            min(offered, count_max),
-            labelled,
-            min(max(wrong, 0), claimed) * labelled / max(claimed, 1),
+            scale * min(offered, count_max),
+            scale * labelled,
+            scale * min(max(wrong, 0), claimed) * labelled / max(claimed, 1),
         )
     return demand
+
+
+class ExpiryClock:
+    """The time by which demand and labels age. It stops while no box at all reports.
+
+    Otherwise an outage would expire the boxes in turn, and the weights would follow the last few.
+    """
+
+    def __init__(self, settings: ControllerSettings) -> None:
+        self._gap_max_s = _GAP_EXPIRY_FRACTION * settings.expiry_s
+        self._reported_s, self._time_s = -math.inf, 0.0  # of the last report: real, and own time
+
+    def get_time_s(self, now_s: float) -> float:
+        return self._time_s + min(now_s - self._reported_s, self._gap_max_s)
+
+    def record_report(self, now_s: float) -> float:
+        """Return `get_time_s(now_s)`."""
+        self._reported_s, self._time_s = now_s, self.get_time_s(now_s)
+        return self._time_s
 
 
 @dataclass(slots=True)
 class _BoxState:
     report: DemandReport
-    received_s: float
+    received_s: float  # by the `ExpiryClock`
     held: list[float]
 
 
@@ -108,6 +133,8 @@ class DemandEstimator:
         self._deadline_s = deadline_s
         self._task_count = task_count
         self._boxes: OrderedDict[str, _BoxState] = OrderedDict()  # least recently heard first
+        self._clock = ExpiryClock(settings)
+        self._decayed_s = math.inf  # by that clock, up to which the labels have decayed
         # The sum of `measure_demand`. A list is several times faster than an array at this size.
         self._sums = [0.0] * (DEMAND_FIELD_COUNT * task_count)
         self._labelled: Vector = np.zeros(task_count)
@@ -145,7 +172,7 @@ class DemandEstimator:
         box = self._boxes.get(box_id)
         if box is None:
             held = [0.0] * (HELD_FIELD_COUNT * self._task_count)
-            self._boxes[box_id] = _BoxState(report, now_s, held)
+            self._boxes[box_id] = _BoxState(report, self._clock.record_report(now_s), held)
             return
         # The first report of a boot is only a baseline: its counters cover an unknown period.
         if report.boot_id == box.report.boot_id:
@@ -155,7 +182,7 @@ class DemandEstimator:
             if demand is None:
                 return
             self._replace_demand(box, demand)
-        box.report, box.received_s = report, now_s
+        box.report, box.received_s = report, self._clock.record_report(now_s)
         self._boxes.move_to_end(box_id)
 
     def observe_sums(self, sums: Vector) -> None:
@@ -174,7 +201,10 @@ class DemandEstimator:
         self._recent_labelled = decay * (self._recent_labelled + labelled)
         self._labelled += labelled
         self._wrong += wrong
-        decay = math.exp(-elapsed_s / self._settings.error_window_s)
+        if offered.any():
+            self._clock.record_report(now_s)
+        previous_s, self._decayed_s = self._decayed_s, self._clock.get_time_s(now_s)
+        decay = math.exp(min(previous_s - self._decayed_s, 0) / self._settings.error_window_s)
         for task, count in enumerate(self._labelled.tolist()):
             if count > self._settings.label_count_min:
                 retained = max(decay, self._settings.label_count_min / count)
@@ -189,7 +219,7 @@ class DemandEstimator:
     def _remove_expired_boxes(self, now_s: float) -> None:
         while self._boxes:
             box_id, box = next(iter(self._boxes.items()))
-            if now_s - box.received_s < self._settings.expiry_s:
+            if self._clock.get_time_s(now_s) - box.received_s < self._settings.expiry_s:
                 return
             self._replace_demand(self._boxes.pop(box_id), [])
             if not self._boxes:  # rounding errors must not pass for demand

@@ -34,7 +34,7 @@ from mirabel.coordinator.rollouts.evidence import (
     add_evidence,
     create_counts,
 )
-from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, HELD_FIELD_COUNT
+from mirabel.scheduling.controller import DEMAND_FIELD_COUNT, HELD_FIELD_COUNT, ExpiryClock
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Report
 
@@ -55,6 +55,7 @@ _RECORD = np.dtype(
         ("checksum", "u4"),  # `NO_BASELINE` until the box reports
         ("previous_result", "u4"),  # of the round before `upload_round`
         ("received_s", "f8"),
+        ("demand_received_s", "f8"),  # the same by the `ExpiryClock`
         ("peer_received_s", "f8"),  # of the newest report that a peer is known to have
         ("last_late_s", "f8"),  # when a report last raised `late_count`
         ("polled_usage", "f8", BOX_COUNTER_COUNT),  # since the last report with new demand counters
@@ -99,6 +100,7 @@ class FleetTelemetry:
         self.trial: Trial | None = None  # that `model_counts` describes
         self._totals = np.zeros(settings.usage_width)
         self._demand = np.zeros((DEMAND_FIELD_COUNT, settings.task_count))
+        self._expiry_clock = ExpiryClock(settings.controller)
         # By box id and boot id. Boot ids have no order, and a report can arrive after a reboot.
         self._earlier_boots: dict[str, dict[int, ReceivedReport]] = {}
         self._result_names: dict[int, str] = {}
@@ -253,6 +255,7 @@ class FleetTelemetry:
         concerns_roster: Mask = statuses["is_on_roster"] | previous["is_on_roster"]
         records["is_active"], records["is_inactive"] = True, False
         records["is_silent_on_peer"] = False
+        records["demand_received_s"] = self._expiry_clock.record_report(now_s)
         self._store_rows(indices, records, batch, now_s)
         return concerns_roster
 
@@ -288,7 +291,8 @@ class FleetTelemetry:
 
     def expire_boxes(self, now_s: float) -> None:
         ages_s, held = now_s - self.records["received_s"], self._held_demand[: len(self.indices)]
-        held[ages_s >= self.settings.controller.expiry_s] = 0
+        expired_s = self._expiry_clock.get_time_s(now_s) - self.settings.controller.expiry_s
+        held[self.records["demand_received_s"] <= expired_s] = 0
         self._demand[:HELD_FIELD_COUNT] = held.sum(axis=0).reshape(HELD_FIELD_COUNT, -1)
         if (is_old := self.has_reported & (ages_s >= RETENTION_S)).any():
             registered = self.records[is_old][["is_registered", "is_revoked"]].tolist()

@@ -1,8 +1,7 @@
-"""What the replicas make of the boxes' reports, in virtual time."""
+"""The controller while no report arrives, in virtual time."""
 
 from mirabel.scheduling.controller import ControllerSettings, TaskWeightController
 from mirabel.scheduling.demand import DemandReport
-from tests.support.known_issues import mark_known_issue
 
 REPORT_INTERVAL_S = 10
 
@@ -20,6 +19,5 @@ def measure_weight_drop(outage_s):
     return weights[99] - min(weights[100:])
 
 
-@mark_known_issue("boxes expire one at a time, and the controller follows the last few")
 def test_task_weights_hold_through_an_outage_of_every_report():
     assert measure_weight_drop(outage_s=100) < 0.05
