@@ -14,8 +14,14 @@ release seed the same state. The restored table keeps the canary that the head l
 
 Dropping every canary at a restore would need no record, but a restore is promised to keep a running rollout.
 
-**What remains.** The dashboard and a rollout that withdraws itself write to no directory, so nothing that survives the replicas' disks records them.
+The dashboard and a rollout that withdraws itself write to no directory. So a running rollout is restored with a stage of 0% before its saved one: it keeps its model and its
+order of boxes, and has no member until `rollout advance`. That needs no new field, so a replica of an older release does the same. Holding it only until `resume` was
+rejected, since every restore ends with that command.
 
-**Cost.** One or two small files are written for each of the three commands.
+**What remains.** The dashboard's rollback, and its withdrawal of a tag's canary. Take two histories that differ only in that click. The backup and the directories are equal,
+and so is a box that was parked at the time. If that box connects first, the restored fleet has equal inputs in both, and must give it the backup's model in one of them. Boxes
+that carried signed withdrawals could shorten the error, but not prevent it. A tag's canary could be dropped in both histories, but a restore is promised to keep it, and no command gives it back to its tag.
+
+**Cost.** One or two small files are written for each of the three commands. A sound rollout needs one command after a restore.
 
 **Test.** tests/coordinator/api/test_restored_withdrawals.py.

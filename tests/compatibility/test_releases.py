@@ -244,8 +244,12 @@ def test_fleet_keeps_its_rollout_its_join_token_and_its_joined_box(root, is_rest
     with LocalCluster(fleet) as cluster:
         client = cluster.create_operator_client()
         rollout = msgspec.to_builtins(client.freeze_fleet().rollout)
+        saved = expected["state"]["rollout"]
+        if is_restored:  # it has no member until `rollout advance`
+            stages = [0, *saved["stages"][saved["stage_index"] :]]
+            saved = saved | {"stages": stages, "stage_index": 0, "position_max": -1}
         for key in ("digest", "stages", "stage_index", "salt", "position_max", "state"):
-            np.testing.assert_equal(rollout[key], expected["state"]["rollout"][key])
+            np.testing.assert_equal(rollout[key], saved[key])
         assert client.read_small_steps().shares_small_steps == expected["shares_small_steps"]
         [token] = json.loads(invoke_command("join-token", "--list", "--json", "--data-dir", fleet))
         for key in ("id", "remaining_uses", "expires_at", "tags", "box_ids"):

@@ -1,4 +1,4 @@
-"""Repeats in a restore each rollback, and each end of a canary, that followed the backup."""
+"""Keeps a restore from serving a model that was withdrawn after the backup."""
 
 import logging
 from collections.abc import Mapping
@@ -11,6 +11,7 @@ from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.publishing import end_rollout, remove_canary
 from mirabel.coordinator.protocol.records import StoredVersion, VersionDetails
 from mirabel.coordinator.storage.backup import BackupIndex, BackupReader
+from mirabel.wire.rollouts import SUSPENSION_REASON
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +40,7 @@ def apply_withdrawals(
         logger.warning("The canary of version %d has ended, so it is not restored", canary_version)
         current = replace(current, variants=tuple(x for x in current.variants if not x.canary_tag))
     if current.version == saved.version and current.has_canary == saved.has_canary:
-        return index
+        return _suspend_rollout(index)
     if current.details:
         details = msgspec.json.decode(backup.read_blob(current.details), type=VersionDetails)
         table = details.table
@@ -55,6 +56,25 @@ def apply_withdrawals(
         head=replace(index.head, current=current, rollout=rollout),
         lost_version=max(index.lost_version, saved.version),
     )
+
+
+def _suspend_rollout(index: BackupIndex) -> BackupIndex:
+    """No directory records that a rollout withdrew itself, so it restarts with a stage of 0%.
+
+    A replica of any release resumes the saved stage at the next `rollout advance`.
+    """
+    if (rollout := index.head.rollout) is None or not rollout.is_running:
+        return index
+    logger.warning("The rollout of version %d has no box: %s", rollout.version, SUSPENSION_REASON)
+    rollout = replace(
+        rollout,
+        stages=(0.0, *filter(None, rollout.stages[rollout.stage_index :])),
+        stage_index=0,
+        position_max=-1,
+        added_positions=(),
+        box_count=0,
+    )
+    return replace(index, head=replace(index.head, rollout=rollout))
 
 
 def find_rollback_target(rollbacks: Mapping[int, int], saved_version: int) -> int | None:

@@ -10,6 +10,10 @@ from mirabel.common.structs import Message
 
 ROLLOUT_TAG = "rollout"  # the `canary_tag` of a rollout's canary; every other one is KEY=VALUE
 STAGE_COUNT_MAX = 16
+SUSPENSION_REASON = (
+    "it was restored from a backup, and may have been withdrawn since; "
+    "`mirabel rollout advance` resumes it"
+)
 _POSITION_BYTES = 6
 POSITION_COUNT = 256**_POSITION_BYTES
 _PERCENTAGE_PATTERN = re.compile(r"\s*([0-9]{1,3}(?:\.[0-9]{1,6})?)\s*%\s*")
@@ -44,7 +48,7 @@ class Rollout(Message, frozen=True, kw_only=True):
 
     version: int  # that started it
     digest: str
-    stages: tuple[float, ...]  # percentages of the fleet
+    stages: tuple[float, ...]  # percentages of the fleet; only a restore adds one of 0
     stage_index: int = 0
     state: RolloutState = "running"
     reason: str | None = None  # why it ended

@@ -165,3 +165,31 @@ async def test_repeated_rollback_gives_no_error_rates_of_replaced_gate_data(repl
     monkeypatch.setattr(VersionReader, "prepare_gate", AsyncMock())  # before the new measurement
     await restore_replica(replica, path)
     assert not (await read_directive(replica, "box-a")).model.error_rates
+
+
+async def test_restore_does_not_revive_a_canary_that_was_withdrawn_with_no_record(
+    replica,
+    boxes,  # noqa: F811
+    tmp_path,
+):
+    await start_rollout(replica, "50%,100%")
+    assert await boxes.send_reports()
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    await asyncio.to_thread(replica.operator.send_with_failover, "POST", "/v1/admin/rollout/abort")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    assert await boxes.send_reports() == set()
+
+
+async def test_restored_rollout_has_no_box_until_the_operator_resumes_its_stage(
+    replica,
+    boxes,  # noqa: F811
+):
+    await start_rollout(replica, "25%,50%,100%")
+    await run_command(replica, "rollout", "advance")
+    assert (member_ids := await boxes.send_reports())
+    for first_version in (1000, 2000):
+        state = await restore_and_resume(replica, await save_backup(replica), first_version)
+        assert state.rollout.stages == (0, 50, 100)
+        assert await boxes.send_reports() == set()
+    await run_command(replica, "rollout", "advance")
+    assert await boxes.send_reports() == member_ids

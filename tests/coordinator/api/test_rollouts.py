@@ -175,6 +175,8 @@ async def test_second_rollout_replaces_the_first_and_outlives_a_restore(replica,
     await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
     await restore_replica(replica, tmp_path / "backup.zip")
     assert len(member_ids) == 2
+    assert await boxes.send_reports() == set()
+    await run_command(replica, "rollout", "advance")
     assert await boxes.send_reports() == member_ids
 
 

@@ -8,7 +8,7 @@ from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Mask
 from mirabel.coordinator.rollouts.comparison import assess_canary
 from mirabel.coordinator.rollouts.evidence import Trial, start_period
 from mirabel.wire.operator import FleetState
-from mirabel.wire.rollouts import CanaryStatus, Rollout
+from mirabel.wire.rollouts import SUSPENSION_REASON, CanaryStatus, Rollout
 
 ASSESSMENTS_PER_ROUND = 24
 ASSESSMENT_INTERVAL_MIN_S, ASSESSMENT_INTERVAL_MAX_S = 0.25, 5.0
@@ -83,6 +83,8 @@ class CanaryWatch:
 
 
 def _find_waiting_reason(rollout: Rollout, status: CanaryStatus, is_frozen: bool) -> str | None:
+    if not rollout.stages[rollout.stage_index]:
+        return SUSPENSION_REASON
     if status.box_count < SERVING_SHARE_MIN * rollout.box_count:
         return f"{status.box_count} of its {rollout.box_count} boxes report and serve the model"
     if status.verdict == "undecided":
