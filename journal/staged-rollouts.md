@@ -72,7 +72,7 @@ Withdrawn at the first stage within two rounds / withdrawn later / waiting after
 | Does not load | 400 / 0 / 0 / 0 | 400 / 0 / 0 / 0 | 400 / 0 / 0 / 0 | 80 / 0 / 0 / 0 |
 
 In four boxes, 1% and 10% are the same box. The slow model completes there when that box is too
-lightly loaded to refuse. With a tenth of four boxes labelled, 385 of 400 equal models wait.
+lightly loaded to refuse. [Later rules](bug-small-rollout-completes-bad-model.md) ended that. With a tenth of four boxes labelled, 385 of 400 equal models wait.
 
 On four real boxes and three replicas with 10 s rounds, three runs each, the withdrawal came 7.2 to
 7.7 s after `publish` for wrong answers, 6.3 to 7.4 s for a slow model, and 8.8 to 9.5 s for a failed load.

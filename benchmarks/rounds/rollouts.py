@@ -18,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.coordinator.rollouts import evidence
-from mirabel.coordinator.rollouts.comparison import assess_canary, find_informative
+from mirabel.coordinator.rollouts.comparison import assess_canary, find_busiest, find_informative
 from mirabel.coordinator.rollouts.evidence import BAD, CANARY, COUNT, STABLE_MODEL, Counts
 from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
 from mirabel.coordinator.rollouts.watch import CONFIRMATION_MAX_S
@@ -149,8 +149,10 @@ def simulate_rollout(case: Case, seed: int, rule: str = "product") -> str:
         for _ in range(REPORTS_PER_ROUND):
             fleet.add_reports(np.zeros(case.box_count, bool))
         evidence.start_period(fleet.counts)
-    is_informative = find_informative(fleet.counts) | (rule in ("no_history", "pooled"))
-    boxes = FleetBoxes(box_ids, box_ids, list(itertools.compress(box_ids, is_informative)))
+    is_random = rule in ("no_history", "pooled")
+    is_informative = find_informative(fleet.counts) | is_random
+    masks = is_informative, find_busiest(fleet.counts, is_informative) | is_random
+    boxes = FleetBoxes(box_ids, box_ids, *(list(itertools.compress(box_ids, x)) for x in masks))
     rollout = create_rollout(seed, "", (1, 10, 100), boxes)
     for stage_index in range(2):
         rollout = start_stage(rollout, stage_index, boxes)

@@ -3,17 +3,27 @@
 from collections import Counter
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.rounds.rollouts import DISTURBANCES, Case, count_outcomes
 from mirabel.common.errors import InputError
-from mirabel.coordinator.rollouts.comparison import assess_canary
-from mirabel.coordinator.rollouts.evidence import BAD, CANARY, REFUSALS, STABLE_MODEL, create_counts
+from mirabel.coordinator.rollouts.comparison import assess_canary, find_busiest
+from mirabel.coordinator.rollouts.evidence import (
+    BAD,
+    CANARY,
+    CONDITION,
+    EARLIER,
+    FIRST_TASK,
+    REFUSALS,
+    STABLE_MODEL,
+    create_counts,
+)
 from mirabel.coordinator.rollouts.membership import FleetBoxes, create_rollout, start_stage
 from mirabel.wire.boxes import CameraStatus, DriftStatus, ModelPointer, VariantPointer
 from mirabel.wire.operator import FleetState
-from mirabel.wire.rollouts import POSITION_COUNT, Rollout, parse_stages
+from mirabel.wire.rollouts import POSITION_COUNT, SUSPENSION_REASON, Rollout, parse_stages
 from tests.support.histories import create_digest
 
 BOX_IDS = [f"box-{index}" for index in range(300)]
@@ -77,6 +87,43 @@ def test_simulated_fleet_keeps_an_equal_model_that_a_pooled_test_withdraws():
     assert count_all_outcomes("equal") == {"completed": 16}
     assert count_all_outcomes("equal", "pooled").keys() & {"early", "withdrawn"}
     assert count_all_outcomes("error+49") == count_all_outcomes("no_load") == {"early": 16}
+
+
+@pytest.mark.parametrize("canary", ["capacity/5", "error+15"])
+def test_rollout_on_four_boxes_completes_no_bad_model(canary):
+    assert "completed" not in count_outcomes(Case(canary, 4, "dense", "none"), range(1000, 1030))
+
+
+@pytest.mark.parametrize("version", range(1, 11))
+def test_first_stage_of_one_box_has_the_busiest_informative_one(version):
+    counts, box_ids = create_counts(4, 1), BOX_IDS[:4]
+    counts[:, REFUSALS, EARLIER] = [(1000, 0, 1000 * load) for load in (10, 90, 40, 20)]
+    is_busy = find_busiest(counts, np.array([True, False, True, True]))
+    assert is_busy.tolist() == [False, False, True, False]
+    boxes = FleetBoxes(box_ids, box_ids, ["box-0", "box-2", "box-3"], ["box-2"])
+    assert create_rollout(version, "", (1, 100), boxes).includes_box("box-2")
+
+
+@pytest.mark.parametrize(("metric", "load"), [(REFUSALS, 2), (FIRST_TASK, 1)])
+@pytest.mark.parametrize(("other_bad_count", "expected"), [(400, "undecided"), (200, "passed")])
+def test_member_that_became_worse_passes_only_if_the_others_did_too(
+    metric, load, other_bad_count, expected
+):
+    counts = create_counts(4, 1)
+    counts[0, :, CANARY] = counts[1:, :, STABLE_MODEL] = counts[:, :, EARLIER] = (1000, 0, 1000)
+    counts[0, metric, EARLIER, BAD], counts[0, metric, CANARY, BAD] = 50, 250
+    counts[1:, metric, EARLIER] = (1000, other_bad_count, 1000 * load)
+    counts[1:, metric, STABLE_MODEL] = (1000, 400, 1000 * load)
+    assert assess_canary(counts, ["task"], 1).verdict == expected
+
+
+@pytest.mark.parametrize(("load", "expected"), [(5, "undecided"), (20, "passed")])
+def test_member_with_far_less_load_than_the_others_passes_no_model(load, expected):
+    counts = create_counts(4, 1)
+    counts[0, :, CANARY] = counts[1:, :, STABLE_MODEL] = (1000, 0, 1000)
+    counts[0, REFUSALS, CANARY, CONDITION] *= load
+    counts[1:, REFUSALS, STABLE_MODEL, CONDITION] *= 40
+    assert assess_canary(counts, ["task"], 1).verdict == expected
 
 
 def test_one_refusing_member_of_three_neither_withdraws_nor_passes_a_model():
@@ -181,6 +228,7 @@ def test_one_stall_of_the_only_member_withdraws_nothing(fleet, report_count, exp
         ({"report_count": 11}, None),
         ({"frozen": True}, "rounds are frozen"),
         ({"stages": (1,)}, "its last stage has passed"),
+        ({"stages": (0, 100)}, SUSPENSION_REASON),
     ],
 )
 def test_stage_that_has_passed_may_have_to_wait(fleet, options, expected):

@@ -36,7 +36,7 @@ from mirabel.coordinator.monitoring.telemetry import (
     Usage,
     count_values,
 )
-from mirabel.coordinator.rollouts.comparison import find_informative
+from mirabel.coordinator.rollouts.comparison import find_busiest, find_informative
 from mirabel.coordinator.rollouts.membership import FleetBoxes
 from mirabel.coordinator.rollouts.watch import CanaryWatch
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
@@ -309,7 +309,9 @@ class FleetMonitor:
         telemetry = self.telemetry
         is_known = ~telemetry.records["is_revoked"]
         is_reporting = is_known & self.find_reporting()
-        masks = is_known, is_reporting, is_reporting & find_informative(telemetry.model_counts)
+        is_informative = is_reporting & find_informative(telemetry.model_counts)
+        is_busy = find_busiest(telemetry.model_counts, is_informative)
+        masks = is_known, is_reporting, is_informative, is_busy
         return FleetBoxes(*(telemetry.box_ids[mask].tolist() for mask in masks))
 
     def list_canaries(self) -> list[int]:

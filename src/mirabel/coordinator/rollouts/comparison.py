@@ -37,6 +37,10 @@ LEVELS_PER_OCTAVE = 4  # members are grouped by their conditions
 FAULT_MARGIN = 0.3  # a box that was this far above the others is no evidence about a model
 OTHER_BOX_COUNT_MAX = 2000  # a sample bounds the time on the event loop
 TASK_SHARE_MIN = 0.1  # a task with less of the labels can stop a stage, but need not pass
+BUSY_QUANTILE = 0.75
+LOAD_RATIO_MIN = (
+    0.25  # of the busiest member's load to the other boxes' median, for a stage to pass
+)
 _NO_ROWS = np.zeros((0, 7))
 _EXACT_COUNT = 1e9  # the observations of a rate that has no sampling error
 
@@ -93,6 +97,8 @@ def assess_canary(
     verdict: Verdict = "undecided"
     if worse := [item for item in comparisons if item.verdict == "worse"]:
         verdict, reason = "worse", "; ".join(map(_format_rates, worse))
+    elif not undecided and _are_members_idle(counts[:, REFUSALS]):
+        reason = "its boxes have far less load than the others, so its speed is unknown"
     elif not undecided:
         verdict, reason = (
             "passed",
@@ -119,6 +125,26 @@ def find_informative(counts: Counts) -> NDArray[np.bool_]:
     errors = labels[:, BAD] / np.maximum(labels[:, COUNT], 1)
     is_ordinary &= is_labelled & (errors < np.median(errors[is_labelled]) + FAULT_MARGIN / 2)
     return is_ordinary
+
+
+def find_busiest(counts: Counts, is_candidate: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Select the quarter of the candidates with the highest load, which shows a slow model."""
+    loads = _compute_loads(counts[:, REFUSALS, :CANARY].sum(axis=1))
+    load_min = np.quantile(loads[is_candidate], BUSY_QUANTILE) if is_candidate.any() else 0.0
+    is_busy: NDArray[np.bool_] = is_candidate & (loads >= load_min)
+    return is_busy
+
+
+def _are_members_idle(refusals: Counts) -> bool:
+    member_loads, loads = (_compute_loads(refusals[:, period]) for period in (CANARY, STABLE_MODEL))
+    other_loads = loads[(loads > 0) & (member_loads == 0)]
+    return bool(len(other_loads) and member_loads.max() < LOAD_RATIO_MIN * np.median(other_loads))
+
+
+def _compute_loads(refusals: Counts) -> Vector:
+    """Return each box's offered rate, or 0 if it had no request."""
+    loads: Vector = refusals[:, CONDITION] / np.maximum(refusals[:, COUNT], 1)
+    return loads
 
 
 def _format_rates(item: Comparison) -> str:
@@ -162,7 +188,8 @@ def _compare_rates(
         if trimmed.increase > max(metric.margin, WORSE_DEVIATION_COUNT * trimmed.error):
             verdict = "worse"
         elif sampling_error <= PASS_ERROR_MAX and increase + sampling_error < metric.margin:
-            verdict = "passed"
+            is_suspect = metric.is_sampled and _has_risen(metric, members, others)
+            verdict = "undecided" if is_suspect else "passed"
     canary, other = members[:, 1].sum(axis=0), others[is_compared, 1].sum(axis=0)
     if canary[COUNT] and rows[:, 0].sum() < metric.count_min:
         # Too few for a verdict, but a rare task's few wrong answers must still stop a stage.
@@ -183,6 +210,29 @@ def _compare_rates(
     if gate_rate is not None:
         comparison = replace(comparison, other_count=0, other_rate=gate_rate)
     return comparison, is_suspect
+
+
+def _has_risen(metric: Metric, members: Vector, others: Vector) -> bool:
+    """Return whether the members' rates rose clearly more than the lower quartile of `others`.
+
+    A member can get much worse, and still not exceed boxes with harder cameras, a surge or a fault.
+    Only boxes whose own conditions have not become harder count.
+    """
+
+    def measure_rises(boxes: Vector) -> tuple[Vector, Vector]:
+        boxes = boxes[(boxes[..., COUNT] >= metric.count_min).all(axis=1)]
+        conditions = boxes[..., CONDITION] / boxes[..., COUNT]
+        boxes = boxes[conditions[:, 1] <= CONDITION_RATIO_MAX * conditions[:, 0]]
+        rates = boxes[..., BAD] / boxes[..., COUNT]
+        variances = (np.maximum(rates * (1 - rates), 0.01) / boxes[..., COUNT]).sum(axis=1)
+        return rates[:, 1] - rates[:, 0], variances
+
+    (rises, variances), (other_rises, _) = measure_rises(members), measure_rises(others)
+    if not len(rises):
+        return False
+    common_rise = np.sort(other_rises)[len(other_rises) // 4] if len(other_rises) else 0.0
+    rise = np.median(rises) - max(common_rise, 0.0)
+    return bool(rise > max(metric.margin, 2 * math.sqrt(variances.mean() / len(rises))))
 
 
 def _measure_members(

@@ -1,6 +1,7 @@
 """Chooses the boxes of a rollout's stage. A later stage includes those of every earlier one."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,12 +18,16 @@ class FleetBoxes(NamedTuple):
     known_ids: list[str]  # without the revoked ones
     reporting_ids: list[str]
     informative_ids: list[str]  # they report, and `comparison.find_informative` selects them
+    busy_ids: Sequence[str] = ()  # the informative boxes that `comparison.find_busiest` selects
 
 
 def create_rollout(
     version: int, digest: str, stages: tuple[float, ...], boxes: FleetBoxes
 ) -> Rollout:
-    """Prefer an order whose first stage has informative boxes, and leaves as many outside."""
+    """Prefer an order whose first stage has informative boxes, and leaves as many outside.
+
+    One of them should be busy, since a slow model refuses nothing on a quiet box.
+    """
     size = _count_members(stages[0], boxes)
     expected_count = min(size, INFORMATIVE_COUNT, len(boxes.informative_ids) // 2)
     ranked = []
@@ -30,8 +35,10 @@ def create_rollout(
         rollout = Rollout(version=version, digest=digest, stages=stages, salt=salt)
         rollout = start_stage(rollout, 0, boxes)
         count = sum(map(rollout.includes_box, boxes.informative_ids))
-        ranked.append((min(count, len(boxes.informative_ids) - count), rollout))
-        if ranked[-1][0] >= expected_count:
+        count = min(count, len(boxes.informative_ids) - count, expected_count)
+        has_busy_box = not boxes.busy_ids or any(map(rollout.includes_box, boxes.busy_ids))
+        ranked.append(((count, has_busy_box), rollout))
+        if count == expected_count and has_busy_box:
             break
     return max(ranked, key=lambda item: item[0])[1]
 
