@@ -48,7 +48,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The disk or metadata store of {{ $labels.instance }} fails."
+          summary: "The disk or metadata store of {{ $labels.instance }} fails, or the disk is slow."
 
       - alert: MirabelNoCommit
         expr: >
@@ -150,6 +150,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Servers stopped answering. `mirabel boxes --state hung` names the boxes.
+
+      # A camera is also `absent` while its bus stands idle, so only `status` and the page show that.
+      - alert: MirabelCameraFault
+        expr: >
+          max(mirabel_fleet_cameras{state="blank"}) > 0
+          or max(mirabel_fleet_cameras{state="frozen"}) > 0
+          or max(mirabel_fleet_cameras{state="corrupt"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Cameras send unusable frames. `mirabel boxes --state camera_fault` names them.
 
       - alert: MirabelVersionLag
         expr: >

@@ -23,7 +23,7 @@ The random test missed it, and reading the code found it. The served model is no
 
 With three real replicas stopped for 65 s, three boxes took 600 labels for 20 versions. Each replica then had exactly 600, each under the right version (one run).
 
-**Limits.** The counts are in memory on both sides. A reboot loses what was not reported, and a restarted replica starts from nothing.
+**Limits.** The counts were in memory on both sides. A replica [now saves them](bug-restart-forgets-trouble.md).
 
 ## The baseline
 

@@ -1,28 +1,20 @@
 """Figures and warnings that a restart, an expiry or an error makes false."""
 
-import asyncio
 import contextlib
-import json
 import time
-from types import SimpleNamespace
-from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from mirabel.box.agent import main
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
-from mirabel.coordinator.fleet.gateways import GATEWAY_REPORT_PATH
-from mirabel.coordinator.monitoring.last_reports import encode_last_reports, keep_last_reports
-from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.storage.outdated_state import OutdatedState
 from mirabel.learning.model.spec import TaskSpec
-from mirabel.wire.operator import GatewayReport
 from tests.box.agent.conftest import box, fleet  # noqa: F401
 from tests.coordinator.api.test_publishing import run_command
 from tests.coordinator.monitoring.conftest import MonitoredFleet
-from tests.coordinator.test_outdated_state import read_warnings, store_gate_data_as_0_2_0
+from tests.coordinator.test_outdated_state import store_gate_data_as_0_2_0
 from tests.support.clusters import SMALL_SPEC
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
@@ -66,40 +58,6 @@ async def test_labels_that_a_box_had_not_reported_reach_the_live_error_after_a_r
     assert sum(sum(item.labelled) for item in fleet.reports[-1].earlier_counts) == 5
 
 
-@mark_known_issue("the table of gateways is only in memory")
-async def test_restarted_replica_still_lists_a_gateway_that_has_died(tmp_path):
-    async def list_gateway_ids():
-        _, body = await replica.send_request("GET", "/dashboard/data.json")
-        return [item["id"] for item in json.loads(body)["gateways"]]
-
-    async with run_embedded_replica(tmp_path, round_period_s=1.0) as replica:
-        body = msgspec.json.encode(GatewayReport("https://north", True, 1, 0, "0.5.0"))
-        await replica.send_request("POST", GATEWAY_REPORT_PATH, "north", "gateway", data=body)
-        await wait_until_async(list_gateway_ids)
-        (path := replica.config.data_dir / "last-reports").unlink(missing_ok=True)
-        await wait_until_async(path.exists)  # the replica has saved its soft state again
-        await replica.stop()
-        await replica.start()
-        assert await list_gateway_ids() == ["north"]
-
-
-@mark_known_issue("a returning replica measures a report against its own old file")
-async def test_returning_replica_does_not_take_an_old_late_request_for_a_new_one(
-    tmp_path, monkeypatch
-):
-    stopped, returned = MonitoredFleet(), MonitoredFleet()
-    stopped.send_report("box-0", 10, refused=(0, 0))
-    (tmp_path / "last-reports").write_bytes(encode_last_reports(stopped.monitor))
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 3600)
-    config = SimpleNamespace(data_dir=tmp_path, restore=None)
-    task = asyncio.create_task(keep_last_reports(returned.monitor, config))
-    await wait_until_async(lambda: bool(returned.monitor.telemetry.indices))
-    task.cancel()
-    returned.send_status()
-    returned.send_report("box-0", 3610, refused=(0, 0), fields={"late_count": 1})
-    assert returned.read_states() == {"box-0": "serving"}
-
-
 @mark_known_issue("boot ids have no order, so the last report to arrive is the newest")
 def test_delayed_report_of_an_earlier_boot_does_not_replace_the_newest():
     replica = MonitoredFleet()
@@ -108,19 +66,6 @@ def test_delayed_report_of_an_earlier_boot_does_not_replace_the_newest():
         replica.send_report("box-0", uptime_s, version, boot_id)
     report, _ = replica.monitor.get_last_report("box-0")
     assert report.serving_version == 5
-
-
-@mark_known_issue("an error in the monitor ends the update of the status before its warnings")
-async def test_lasting_error_in_the_monitor_does_not_leave_old_warnings_as_current(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setattr(FleetMonitor, "list_warnings", method := Mock(return_value=("old",)))
-    async with run_embedded_replica(tmp_path) as replica:
-        await wait_until_async(lambda: read_warnings(replica))
-        method.reset_mock()
-        method.side_effect = ValueError("injected")
-        await wait_until_async(lambda: method.call_count > 1)
-        assert await read_warnings(replica) != ("old",)
 
 
 @mark_known_issue("only the next round's manifest shows which release stored the gate's data")

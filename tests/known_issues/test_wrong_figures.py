@@ -5,11 +5,9 @@ import gzip
 import json
 
 from mirabel.coordinator.protocol.archive import Archive
-from mirabel.harness.history.events import AcceptanceObservation
 from tests.box.serving.test_refused_rows import DATA, count_refused_rows, encode_body
 from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.support.coordinators import run_embedded_replica
-from tests.support.histories import REPLICA_IDS, HistoryBuilder, create_manifest
 from tests.support.known_issues import mark_known_issue
 from tests.support.metrics import parse_metrics
 from tests.support.serving import SPEC, encode_request, run_server_process
@@ -64,13 +62,3 @@ async def test_metric_of_the_commit_delay_includes_the_replication(tmp_path, mon
         monkeypatch.setattr(Archive, "replicate_blobs", replicate_slowly)
         manifest = await replica.end_round(1)
         assert await wait_until_async(read_delay_s) >= manifest.commit_delay_s + 0.29
-
-
-@mark_known_issue("the check assumes 1.5 s of notice before a round's end, which no command gives")
-def test_update_that_got_202_during_a_rollback_breaks_no_promise(tmp_path):
-    history = HistoryBuilder(tmp_path)
-    history.add_poll(5.0, REPLICA_IDS[0], 1, [1])
-    history.events.append(AcceptanceObservation(time_s=5.5, round=1, box_id="box-0002"))
-    manifest = create_manifest(1, status="skipped", reason="rollback", version=1, updates=())
-    history.add_manifest(5.6, manifest)
-    assert "accepted_update_dropped" not in history.count_violations("P4")

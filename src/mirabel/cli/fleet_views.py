@@ -9,6 +9,7 @@ from rich.table import Table
 
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import (
+    TROUBLE_STATES,
     BoxExplanation,
     BoxSummary,
     FleetState,
@@ -44,6 +45,7 @@ class StatusSummary(msgspec.Struct):
     gateways: tuple[GatewayStatus, ...] = ()
     rollout: Rollout | None = None
     canary: CanaryStatus | None = None
+    box_counts_by_state: dict[str, int] | None = None
 
 
 def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
@@ -72,6 +74,7 @@ def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> Sta
         _, newest = max(candidates, key=lambda candidate: candidate[0])
         summary.fleet, summary.task_weights = newest.fleet, newest.task_weights
         summary.box_counts_by_version = newest.box_counts_by_version
+        summary.box_counts_by_state = newest.box_counts_by_state
         summary.live_errors, summary.canary = newest.live_errors, newest.canary
         summary.rollout = newest.fleet.rollout if newest.fleet else None
     return summary
@@ -142,6 +145,9 @@ def print_status(summary: StatusSummary) -> None:
             for version, count in counts
         )
         _console.print("Boxes: " + ", ".join(groups))
+    state_counts = summary.box_counts_by_state or {}
+    if troubles := [f"{state_counts[x]} {x}" for x in TROUBLE_STATES if state_counts.get(x)]:
+        _console.print(f"Boxes in trouble: {', '.join(troubles)}. `mirabel boxes` names them.")
     variants = summary.fleet.model.variants if summary.fleet else ()
     names = {0: "the stable model"} | {
         item.variant: "the canary" for item in variants if item.canary

@@ -63,7 +63,7 @@ def add_gateway(
 def list_gateway_statuses(
     client: OperatorClient, statuses: Iterable[ReplicaStatus | Exception]
 ) -> tuple[GatewayStatus, ...]:
-    """Return each gateway's newest status. A replica forgets a silent one when it restarts."""
+    """Return each gateway's newest status. The replicas omit one that never reported."""
     reported = [
         gateway for item in statuses if isinstance(item, ReplicaStatus) for gateway in item.gateways
     ]

@@ -41,6 +41,7 @@ from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import (
+    BOX_PAGE_FORMAT,
     LEASE_BODY_PATH,
     LEASE_DURATION_S,
     LEASE_HEADER,
@@ -195,7 +196,7 @@ class OperatorClient:
         """Return the boxes with all of `tags`, and one each of any `states` and `variants`."""
         parse_tags(tags)
         query = urlencode({"tag": tags, "state": states, "variant": variants}, doseq=True)
-        return self._call("GET", f"/v1/boxes?{query}", BoxPage).boxes
+        return self._call("GET", f"/v1/boxes?format={BOX_PAGE_FORMAT}&{query}", BoxPage).boxes
 
     def issue_viewer_credential(self) -> str:
         return self.replace_credential(

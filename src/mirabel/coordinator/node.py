@@ -21,11 +21,10 @@ from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
 from mirabel.coordinator.fleet.access import AccessControl
 from mirabel.coordinator.fleet.batch_relay import BatchQueues, is_full
-from mirabel.coordinator.fleet.gateways import GatewayTable
 from mirabel.coordinator.fleet.guidance import GuidanceService
 from mirabel.coordinator.fleet.registry import BoxRegistry
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.monitoring.last_reports import restore_reports
+from mirabel.coordinator.monitoring.last_reports import restore_figures, restore_reports
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
 from mirabel.coordinator.protocol.commits import Absences
 from mirabel.coordinator.protocol.failures import FailureTracker
@@ -44,7 +43,7 @@ from mirabel.coordinator.rounds.closing_rule import RoundProgress
 from mirabel.coordinator.rounds.old_boxes import is_old_agent
 from mirabel.coordinator.rounds.outages import OutageLog
 from mirabel.coordinator.storage.disk import DirectoryDisk
-from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
+from mirabel.coordinator.storage.monitored_disk import PROBE_DURATION_MAX_S, MonitoredDisk
 from mirabel.coordinator.storage.outdated_state import OutdatedState
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.transport.replica_port import ReplicaPort
@@ -72,8 +71,7 @@ class Node:
         self.access = AccessControl(self.secret, self.membership.store, config.restore is not None)
         self.monitor = FleetMonitor(config.id, config.fleet)
         self.registry = BoxRegistry(self.membership.store, self.monitor.telemetry.register_box)
-        self.gateways = GatewayTable(self.registry)
-        self.monitor.list_gateways = self.gateways.list_statuses
+        self.gateways = self.monitor.gateways
         self.disk = MonitoredDisk(
             DirectoryDisk(config.data_dir / "blobs", self.membership.progress.advance)
         )
@@ -428,8 +426,9 @@ class Node:
         while not self.peers.is_responsive(peer_id):
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         with contextlib.suppress(UnavailableError):
-            reports = await self.peers.fetch_last_reports(peer_id)
+            reports, figures = await self.peers.fetch_last_reports(peer_id)
             await restore_reports(self.monitor, reports)
+            restore_figures(self.monitor, figures)
             if reports:
                 self._uncopied_peer_ids.clear()
         self._uncopied_peer_ids.discard(peer_id)
@@ -478,8 +477,13 @@ class Node:
 
     async def update_status_periodically(self) -> None:
         while True:
-            self._update_health()
-            self.monitor.observe_replica(self.config.id, self.get_status())
+            try:
+                self._update_health()
+                self.monitor.observe_replica(self.config.id, self.get_status())
+            except Exception as error:
+                self._warnings = (f"monitoring fails, so warnings are missing: {error!r}",)
+                self.monitor.replicas[self.config.id] = self.get_status()
+                raise
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _update_health(self) -> None:
@@ -494,6 +498,9 @@ class Node:
         self._blocked_reason = reason
         warnings = self.guidance.mismatches.list_warnings(asyncio.get_running_loop().time())
         warnings += self.monitor.list_warnings() + self.outdated_state.warnings
+        self.monitor.has_slow_disk = self.disk.is_slow
+        if self.monitor.has_slow_disk:  # no `fault`, since it still works and may be needed
+            warnings += (f"a replica's disk is slow: a write takes over {PROBE_DURATION_MAX_S} s",)
         if failure := self.replica.catch_up_failures.get_lasting_failure():
             warnings += (failure,)
         elif self.peers.states and self.replica.acceptor.ready:  # until then it is catching up

@@ -6,7 +6,7 @@ GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the l
                                      at `since=UNIX_TIME`, or with `newest=N`, N before the end
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
 GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `variant`, `camera` (a state),
-                                     `search` and `limit`
+                                     `search`, `limit` and `format`
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
 GET  /v1/absences/{round}            box ids by the result that they reported after the decision
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
@@ -39,7 +39,7 @@ restore needs, which is the BoxSnapshot or every task so far.
 
 import re
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, get_args
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Message, NonNegativeInt, PrintableText
@@ -138,6 +138,7 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     live_errors: tuple[LiveError, ...] = ()  # of the stable model and each current variant
     gateways: tuple[GatewayStatus, ...] = ()  # those on their own machines that have reported
     canary: CanaryStatus | None = None
+    box_counts_by_state: dict[str, int] | None = None  # by `BoxState`
 
 
 # In the order in which boxes are listed.
@@ -151,10 +152,20 @@ BoxState = Literal[
     "not_learning",
     "drifting",
     "refusing",
+    "camera_fault",
     "never_reported",
     "serving",
     "revoked",
 ]
+TROUBLE_STATES = tuple(
+    item
+    for item in get_args(BoxState)
+    if item not in ("unknown", "never_reported", "serving", "revoked")
+)
+
+# A client sends this as `format`. One of 0.7.0 or earlier cannot decode `camera_fault`, sends none,
+# and gets `serving` instead.
+BOX_PAGE_FORMAT = 2
 
 
 class CameraSummary(Message, frozen=True):
@@ -173,7 +184,7 @@ class BoxSummary(Message, frozen=True, kw_only=True, gc=False):
     last_contact_age_s: float | None = None
     offered_per_s: float | None = None
     refusal_rate: float | None = None
-    error_rate: float | None = None  # of the model that the box serves
+    error_rate: float | None = None  # of the models that the box's cameras use
     label_count: int | None = None  # behind `error_rate`
     cameras: tuple[CameraSummary, ...] = ()
     alarm_tasks: tuple[str, ...] = ()  # those with a drift that their model does not fit

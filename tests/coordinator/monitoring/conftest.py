@@ -6,7 +6,12 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from mirabel.coordinator.monitoring.box_states import BOX_STATES
-from mirabel.coordinator.monitoring.last_reports import list_reports, restore_reports
+from mirabel.coordinator.monitoring.last_reports import (
+    encode_figures,
+    list_reports,
+    restore_figures,
+    restore_reports,
+)
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.report_batches import decode_batch
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
@@ -57,6 +62,7 @@ class MonitoredFleet:
 
     async def restore_reports(self, source, elapsed_s=0.0):
         await restore_reports(self.monitor, list_reports(source.monitor), elapsed_s)
+        restore_figures(self.monitor, encode_figures(source.monitor), elapsed_s)
 
     def send_status(self, replica_id="coordinator-0", **changes):
         status = ReplicaStatus(

@@ -11,10 +11,14 @@ import numpy as np
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from selenium.webdriver.support.expected_conditions import alert_is_present
+from selenium.webdriver.support.wait import WebDriverWait
 
+from mirabel.cli.fleet_views import StatusSummary, print_status
 from mirabel.coordinator import monitoring
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
-from mirabel.wire.operator import BoxPage, GatewayStatus
+from mirabel.wire.boxes import CameraStatus, DriftStatus, EarlierModelCounts
+from mirabel.wire.operator import TROUBLE_STATES, BoxPage, GatewayStatus
 from mirabel.wire.rollouts import CanaryStatus, Rollout
 from tests.coordinator.monitoring.test_dashboard import (
     CREDENTIAL,
@@ -132,3 +136,54 @@ def test_badges_have_the_contrast_that_wcag_requires_of_text():
         background = share * color + 1 - share
         contrasts[name] = (compute_luminance(background) + 0.05) / (compute_luminance(color) + 0.05)
     assert min(contrasts.values()) >= 4.5, contrasts
+
+
+def test_box_whose_only_camera_is_blank_is_in_trouble(fleet):
+    fleet.send_status()
+    report_camera(fleet, "blank")
+    assert summarize_box(fleet).state != "serving"
+
+
+def test_box_whose_cameras_have_left_its_variant_shows_their_error(fleet):
+    fleet.send_status()
+    fields = {
+        "serving_variant": 2,
+        "drift": DriftStatus(cameras=(CameraStatus("front", "ok", 0),)),
+        "model_labelled": (0, 0),
+        "model_wrong": (0, 0),
+        "earlier_counts": (EarlierModelCounts(5, 0, 0, (300, 0), (60, 0)),),
+    }
+    fleet.send_report("box-0", 10, fields=fields)
+    assert summarize_box(fleet).error_rate == 0.2
+
+
+async def test_refusal_of_a_withdrawal_ends_with_the_next_canary(fleet, client, browser):
+    def withdraw_canary():
+        browser.find_element("id", "credential").send_keys(CREDENTIAL, "\n")
+        browser.find_element("id", "abort").click()
+        WebDriverWait(browser, 30, 0.05).until(alert_is_present()).accept()
+        wait_for_text(browser, "rollout-command-message", "Not confirmed")
+
+    publish_canary(fleet, 5)
+    await read_page(client, browser)
+    await asyncio.to_thread(withdraw_canary)
+    for version in (77, 78):  # the second snapshot is newer than the command
+        publish_canary(fleet, version)
+        await asyncio.to_thread(wait_for_text, browser, "tiles", str(version))
+    assert browser.find_element("id", "rollout-command-message").text == ""
+
+
+@pytest.mark.parametrize("state", ["frozen", "corrupt", "absent", "ok"])
+async def test_page_counts_a_box_with_a_faulty_camera_as_in_trouble(fleet, client, browser, state):
+    fleet.send_status()
+    report_camera(fleet, state)
+    assert f"{int(state != 'ok')} in trouble" in await read_element(client, browser, "tiles")
+
+
+def test_status_and_the_page_count_the_same_states_as_trouble(capsys):
+    script = (Path(monitoring.__file__).parent / "static/dashboard.js").read_text()
+    assert (
+        tuple(re.findall(r'"(\w+)"', re.search("TROUBLE_STATES = .*", script)[0])) == TROUBLE_STATES
+    )
+    print_status(StatusSummary([], box_counts_by_state={"hung": 2, "late": 0, "serving": 5}))
+    assert "Boxes in trouble: 2 hung. " in capsys.readouterr().out

@@ -8,8 +8,10 @@ import pytest
 from mirabel.coordinator.monitoring.metrics import FleetCollector
 from mirabel.wire.boxes import EarlierModelCounts, ModelPointer
 from mirabel.wire.operator import FleetState
+from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.coordinator.monitoring.test_alerts import RULES_PATH
 from tests.support.histories import create_digest
+from tests.support.scraped_fleet import ScrapedFleet
 
 ROLLBACK = PUBLISH = True
 
@@ -78,3 +80,24 @@ def test_live_error_omits_the_versions_that_a_command_replaced(fleet, is_command
     commit_version(fleet, 3, 0.1, is_command)
     (error,) = fleet.monitor.compare_variants()
     assert (error.version, error.wrong["crowding"]) == expected
+
+
+def test_model_worse_alert_fires_on_a_drift_an_hour_after_the_last_commit(tmp_path):
+    fleet, age_minutes = ScrapedFleet(), 60
+    commit_version(fleet, 2, 0.1)
+    commit_version(fleet, 3, 0.1)
+    for minute in range(1, age_minutes + 6):
+        drifted_minutes = max(minute - age_minutes, 0)  # these have 80% errors
+        fleet.report_labels(3, 1000 * (1 + minute), 100 * (1 + minute) + 700 * drifted_minutes)
+    assert fleet.is_firing("MirabelModelWorse", tmp_path)
+
+
+async def test_model_worse_alert_fires_again_after_a_restart(tmp_path):
+    stopped, fleet = MonitoredFleet(), ScrapedFleet()
+    commit_version(stopped, 2, 0.1)
+    commit_version(stopped, 3, 0.4)
+    await fleet.restore_reports(stopped, elapsed_s=5)
+    fleet.monitor.observe_replica("coordinator-0", stopped.monitor.get_status())
+    for minute in range(1, 4):
+        fleet.report_labels(3, 1000 * (1 + minute), 400 * (1 + minute))
+    assert fleet.is_firing("MirabelModelWorse", tmp_path)

@@ -192,7 +192,7 @@ async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
 
     async def fetch_reports():
         has_asked.set()
-        return list_reports(peer.monitor)
+        return list_reports(peer.monitor), b""
 
     for replica in (fleet, peer):
         for box_id in ("alive", "dead"):

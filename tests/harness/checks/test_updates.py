@@ -2,7 +2,7 @@ import pytest
 
 from mirabel.harness.history.events import AcceptanceObservation
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate, VariantRecord
-from tests.support.histories import REPLICA_IDS, create_digest, create_manifest
+from tests.support.histories import REPLICA_IDS, HistoryBuilder, create_digest, create_manifest
 
 UPDATE = CountedUpdate("box-0000", create_digest(101), 0.5)
 REJECTION = RejectedUpdate("box-0000", "invalid")
@@ -118,3 +118,21 @@ def test_only_a_round_that_steps_variants_alone_may_reject_an_update_after_the_g
     if has_receipt:
         history.add_receipt(1, "box-0000", UPDATE.digest)
     assert history.count_violations("P4") == ({"rejected_after_gate": 1} if is_violation else {})
+
+
+def test_update_that_got_202_during_a_rollback_breaks_no_promise(tmp_path):
+    history = HistoryBuilder(tmp_path)
+    history.add_poll(5.0, REPLICA_IDS[0], 1, [1])
+    history.events.append(AcceptanceObservation(time_s=5.5, round=1, box_id="box-0002"))
+    manifest = create_manifest(1, status="skipped", reason="rollback", version=1, updates=())
+    history.add_manifest(5.6, manifest)
+    assert "accepted_update_dropped" not in history.count_violations("P4")
+
+
+def test_update_that_got_202_well_before_a_rollback_must_be_listed(tmp_path):
+    history = HistoryBuilder(tmp_path)
+    history.add_poll(5.0, REPLICA_IDS[0], 1, [1])
+    history.events.append(AcceptanceObservation(time_s=3.5, round=1, box_id="box-0002"))
+    manifest = create_manifest(1, status="skipped", reason="rollback", version=1, updates=())
+    history.add_manifest(5.6, manifest)
+    assert "accepted_update_dropped" in history.count_violations("P4")

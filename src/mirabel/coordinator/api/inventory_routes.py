@@ -30,7 +30,11 @@ from mirabel.coordinator.fleet.explanation import (
 )
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.box_states import BOX_STATES, count_box_cameras, summarize_boxes
-from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, list_reports
+from mirabel.coordinator.monitoring.last_reports import (
+    LAST_REPORTS_PATH,
+    encode_figures,
+    list_reports,
+)
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.transport.transfers import abort_on_error
@@ -102,6 +106,8 @@ class InventoryRoutes:
         with contextlib.suppress(MetadataUnavailableError):
             await registry.refresh_cache()
         telemetry, box_states = monitor.telemetry, monitor.classify_boxes()
+        if "camera_fault" not in states and "format" not in query:  # see `BOX_PAGE_FORMAT`
+            box_states[box_states == BOX_STATES.index("camera_fault")] = BOX_STATES.index("serving")
         mask = np.isin(box_states, [BOX_STATES.index(state) for state in states or BOX_STATES])
         if variants:
             mask &= telemetry.has_reported & np.isin(telemetry.statuses["variant"], list(variants))
@@ -272,7 +278,8 @@ class InventoryRoutes:
 
     async def _post_last_reports(self, request: web.Request) -> web.Response:
         verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
-        return web.Response(body=encode_frame_header(list_reports(self._monitor)))
+        header = encode_frame_header(list_reports(self._monitor))
+        return web.Response(body=header + encode_figures(self._monitor))
 
 
 def _parse_box_id(request: web.Request) -> str:

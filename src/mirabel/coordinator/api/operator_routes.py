@@ -16,6 +16,7 @@ from mirabel.coordinator.api.replies import (
 )
 from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
 from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.replication.witness import remove_witness_id
 from mirabel.coordinator.rounds.closing_rule import BACKLOG_DURATION_MIN_S
@@ -88,6 +89,7 @@ class OperatorRoutes:
             status,
             warnings=(*status.warnings, *self._list_operator_warnings()),
             box_counts_by_version=box_counts,
+            box_counts_by_state={**count_states(self._node.monitor.classify_boxes())},
             gateways=self._node.gateways.list_statuses(),
             live_errors=tuple(self._node.monitor.compare_variants()),
             canary=self._node.monitor.canary.status,
@@ -97,7 +99,9 @@ class OperatorRoutes:
         return create_json_reply(status)
 
     def _list_operator_warnings(self) -> list[str]:
+        monitor = self._node.monitor
         warnings = list_privacy_warnings(self._node)
+        warnings += monitor.live_errors.list_warnings(monitor.known_task_names)
         entries = self._node.registry.entries
         if box_ids := [box_id for box_id, entry in entries.items() if entry.is_state_unknown]:
             warnings.append(

@@ -165,11 +165,11 @@ class PeerClient:
                 replica_id, CALL_PATH, request, payload, Reply, restart_timeout
             )
 
-    async def fetch_last_reports(self, replica_id: str) -> AgedReports:
+    async def fetch_last_reports(self, replica_id: str) -> tuple[AgedReports, bytes]:
+        """Return the peer's `list_reports` and `encode_figures`."""
         async with self._bound_call(replica_id):
             reply = await self._post_frame(replica_id, LAST_REPORTS_PATH, None, b"", AgedReports)
-        reports: AgedReports = reply[0]
-        return reports
+        return reply[0], bytes(reply[1])
 
     async def exchange_heartbeats(self, replica_id: str, heartbeat: Heartbeat) -> Heartbeat | None:
         """Return the peer's heartbeat. If there is none, abort the calls to that peer."""

@@ -10,6 +10,7 @@ from typing import get_args
 import numpy as np
 
 from mirabel.coordinator.fleet.mismatches import LISTED_ID_COUNT_MAX, format_ids
+from mirabel.coordinator.monitoring.live_errors import read_counts
 from mirabel.coordinator.monitoring.report_batches import (
     BOX_COUNTER_COUNT,
     FAULTY_CAMERA_STATES,
@@ -18,16 +19,16 @@ from mirabel.coordinator.monitoring.report_batches import (
     Vector,
     compute_checksum,
 )
-from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Indices, Mask
+from mirabel.coordinator.monitoring.telemetry import LATE_DURATION_S, FleetTelemetry, Indices, Mask
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
-from mirabel.wire.boxes import CameraStatus
+from mirabel.wire.boxes import CameraStatus, Report
 from mirabel.wire.operator import BoxState, BoxSummary, CameraSummary
 
-LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
 REFUSAL_RATE_MAX = 0.02
 VERSION_LAG_MAX = 2
 
 BOX_STATES: tuple[BoxState, ...] = get_args(BoxState)
+_CAMERA_FAULT_COLUMNS = [state != "drifted" for state in FAULTY_CAMERA_STATES]
 # The upload results after which a box has nothing left to teach.
 _HEALTHY_RESULTS = ("uploaded", "nothing_new", "early_round", "canary", "not_invited")
 
@@ -50,6 +51,7 @@ def classify_boxes(
         "not_learning": telemetry.select_boxes(not_learning_ids),
         "drifting": statuses["has_alarm"],
         "refusing": refused > REFUSAL_RATE_MAX * offered,
+        "camera_fault": statuses["camera_counts"][:, _CAMERA_FAULT_COLUMNS].sum(axis=1) > 0,
     }
     choices = [BOX_STATES.index(state) for state in conditions]
     return np.select(list(conditions.values()), choices, BOX_STATES.index("serving"))
@@ -171,7 +173,7 @@ def summarize_boxes(
         state = BOX_STATES[int(state_index)]
         if (report := telemetry.get_report(index)) is None:
             return BoxSummary(id=box_id, state=state, tags=box_tags)
-        labelled, has_rates = sum(report.model_labelled), has_rates and state != "revoked"
+        (labelled, wrong), has_rates = _count_labels(report), has_rates and state != "revoked"
         return BoxSummary(
             id=box_id,
             state=state,
@@ -182,7 +184,7 @@ def summarize_boxes(
             last_contact_age_s=age_s,
             offered_per_s=offered_per_s if has_rates else None,
             refusal_rate=refusal_rate if has_rates and not math.isnan(refusal_rate) else None,
-            error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
+            error_rate=round(wrong / labelled, 4) if labelled else None,
             label_count=labelled,
             cameras=describe_cameras(report.drift.cameras),
             alarm_tasks=name_tasks(report.demand.alarm_task_indices),
@@ -197,6 +199,16 @@ def summarize_boxes(
 
     box_ids, rows = telemetry.box_ids[indices].tolist(), np.column_stack(columns).tolist()
     return list(map(summarize_box, indices.tolist(), box_ids, tags, rows))
+
+
+def _count_labels(report: Report) -> tuple[int, int]:
+    """Return the labels and the wrong answers of the models that the box's cameras use."""
+    variants = {item.variant for item in report.drift.cameras if item.state != "absent"}
+    if not report.serving_variant or not variants:
+        return sum(report.model_labelled), sum(report.model_wrong)
+    counts = read_counts(report)
+    rows = [counts.get((report.serving_version, variant), ((), ())) for variant in variants]
+    return sum(sum(row[0]) for row in rows), sum(sum(row[1]) for row in rows)
 
 
 def _sum_task_rates(rates: Vector) -> tuple[Vector, Vector]:

@@ -1,8 +1,8 @@
 """One task's error over successive versions, and the baseline that it is compared with.
 
-A window is the fewest consecutive versions that have `WINDOW_LABEL_COUNT` labels. The baseline
-follows the windows, except while they are much worse than it. The first two constants are those
-of the rule `MirabelModelWorse` in deploy/alerts.yml.
+A window is the fewest consecutive versions that have `WINDOW_LABEL_COUNT` labels. A version that
+lasts for long counts as several. The baseline follows the windows, except while they are much worse
+than it. The first two constants are those of the rule `MirabelModelWorse` in deploy/alerts.yml.
 """
 
 from typing import NamedTuple

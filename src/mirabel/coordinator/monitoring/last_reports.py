@@ -1,6 +1,7 @@
 """Every box's last report, kept across restarts so that a dead box stays in view.
 
-A starting replica merges its own file with its peers' tables. A backup has them too.
+The gateways' reports and the live error are kept with them. A starting replica merges its own
+file with its peers' tables. A backup has them too.
 """
 
 import asyncio
@@ -21,10 +22,11 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S
+from mirabel.coordinator.fleet.gateways import SavedGateway
+from mirabel.coordinator.monitoring.live_errors import SavedLiveErrors
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.report_batches import decode_report, normalize_valid_reports
-from mirabel.coordinator.monitoring.telemetry import UNKNOWN_BOOT_ID
+from mirabel.coordinator.monitoring.telemetry import LATE_DURATION_S, UNKNOWN_BOOT_ID
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.storage.backup import BackupReader
 
@@ -59,6 +61,29 @@ class _SavedReports(Message, frozen=True):
     saved_at: float  # Unix time
     reports: AgedReports
     backup_index: bytes = b""  # see `backup_download.recover_index`
+    figures: bytes = b""  # of `encode_figures`
+
+
+class _SavedFigures(Message, frozen=True):
+    gateways: tuple[SavedGateway, ...]
+    live_errors: SavedLiveErrors
+
+
+def encode_figures(monitor: FleetMonitor) -> bytes:
+    """Return what no later report would bring back."""
+    figures = _SavedFigures(monitor.gateways.export_reports(), monitor.live_errors.export_state())
+    return msgspec.msgpack.encode(figures)
+
+
+def restore_figures(monitor: FleetMonitor, content: bytes, elapsed_s: float = 0.0) -> None:
+    """Call this after `restore_reports`. `content` is empty from release 0.7.0 or earlier."""
+    try:
+        if content:
+            figures = msgspec.msgpack.decode(content, type=_SavedFigures)
+            monitor.gateways.adopt_reports(figures.gateways, elapsed_s)
+            monitor.live_errors.adopt_state(figures.live_errors)
+    except (ValueError, RecursionError) as error:
+        logger.warning("last_reports_unreadable", extra={"error": str(error)})
 
 
 def list_reports(monitor: FleetMonitor) -> AgedReports:
@@ -75,7 +100,7 @@ def list_reports(monitor: FleetMonitor) -> AgedReports:
 
 def encode_last_reports(monitor: FleetMonitor, backup_index: bytes = b"") -> bytes:
     return msgspec.msgpack.encode(
-        _SavedReports(2, time.time(), list_reports(monitor), backup_index)
+        _SavedReports(2, time.time(), list_reports(monitor), backup_index, encode_figures(monitor))
     )
 
 
@@ -110,6 +135,10 @@ def _merge_reports(
     for item, time_s in zip(received, times_s[is_newer].tolist(), strict=True):
         monitor.on_restored_report(item.report, monitor.clock() - time_s)
     late_times_s = listed_s - np.array([item.late_age_s for item in reports])
+    if monitor.clock() - listed_s > LATE_DURATION_S:
+        records["follows_long_outage"][indices[is_newer]] = True
+    elif adopts_reports:
+        records["follows_long_outage"][indices] = False
     if adopts_reports:
         records["last_late_s"][indices] = np.maximum(records["last_late_s"][indices], late_times_s)
     records["peer_received_s"][indices] = np.maximum(records["peer_received_s"][indices], times_s)
@@ -150,7 +179,9 @@ async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) ->
     path = config.data_dir / "last-reports"
     try:
         saved = await asyncio.to_thread(_read_saved_reports, config, path)
-        await restore_reports(monitor, saved.reports, max(time.time() - saved.saved_at, 0.0))
+        elapsed_s = max(time.time() - saved.saved_at, 0.0)
+        await restore_reports(monitor, saved.reports, elapsed_s)
+        restore_figures(monitor, saved.figures, elapsed_s)
     except FileNotFoundError:
         pass
     except (OSError, InputError, OperationError, ValueError, RecursionError) as error:
@@ -171,13 +202,13 @@ async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) ->
 
 
 async def follow_peer_silences(
-    monitor: FleetMonitor, fetch_reports: Callable[[], Awaitable[AgedReports]]
+    monitor: FleetMonitor, fetch_reports: Callable[[], Awaitable[tuple[AgedReports, bytes]]]
 ) -> None:
     """After each outage of this replica, ask a peer which boxes are silent, until cancelled."""
     while True:
         await asyncio.sleep(_SILENCE_CHECK_INTERVAL_S)
         if monitor.telemetry.has_undecided_boxes(monitor.clock()):
             with contextlib.suppress(UnavailableError):
-                reports = await fetch_reports()
+                reports, _ = await fetch_reports()
                 _merge_reports(monitor, reports, monitor.clock(), adopts_reports=False)
             await asyncio.sleep(_SILENCE_FETCH_INTERVAL_S)

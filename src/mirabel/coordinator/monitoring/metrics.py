@@ -64,8 +64,8 @@ class FleetCollector(Collector):
         )
         yield _create_gauge(
             "coordinator_fault",
-            "1 if this replica's disk or its link to the metadata store fails.",
-            status is not None and status.fault is not None,
+            "1 if this replica's disk fails or is slow, or its link to the metadata store fails.",
+            monitor.has_slow_disk or (status is not None and status.fault is not None),
         )
         yield _create_gauge(
             "rounds_blocked",
@@ -75,7 +75,7 @@ class FleetCollector(Collector):
         yield _create_gauge(
             "fleet_warnings",
             "The warnings that `mirabel status` prints.",
-            len(status.warnings) if status else 0,
+            len(status.warnings) + len(monitor.list_alert_warnings()) if status else 0,
         )
         yield create_family(
             "coordinator_peer_ready",
@@ -145,7 +145,7 @@ class FleetCollector(Collector):
         states = [gateway.state for gateway in monitor.list_gateways()]
         yield create_family(
             "gateways",
-            "Gateways on their own machines that this replica has heard from.",
+            "Gateways on their own machines that have reported.",
             "state",
             ((state, states.count(state)) for state in get_args(GatewayState)),
         )

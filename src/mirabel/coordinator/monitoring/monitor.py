@@ -1,5 +1,6 @@
 """What one replica knows about the fleet. All of it is soft state, bounded in size."""
 
+import math
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Mapping
@@ -16,6 +17,7 @@ from mirabel.coordinator.fleet.explanation import (
     group_by_reason,
     is_ended_by_command,
 )
+from mirabel.coordinator.fleet.gateways import GatewayTable
 from mirabel.coordinator.fleet.mismatches import format_ids
 from mirabel.coordinator.monitoring.box_states import (
     classify_boxes,
@@ -30,6 +32,7 @@ from mirabel.coordinator.monitoring.report_batches import (
     normalize_valid_reports,
 )
 from mirabel.coordinator.monitoring.telemetry import (
+    LATE_DURATION_S,
     FleetTelemetry,
     Indices,
     Mask,
@@ -56,6 +59,7 @@ _ROUTINE_REJECTIONS = ("no_examples", "too_few_contributors")
 # A round with no update is idle if every unrevoked box is absent for one of these reasons.
 _IDLE_ABSENCES = {"nothing_new", "no_attempt", "early_round", "canary", "offline"}
 _SMALL_ROUND_COUNT = 3  # this many in a row with too few contributors are a warning
+_TREND_ROUND_COUNT = 2  # a version that lasts this many round periods starts a new interval
 RECOVERY_ROUND_COUNT = 2  # learning should end a drift alarm within this many round periods
 
 
@@ -103,9 +107,10 @@ class FleetMonitor:
         controller = get_policy(fleet.policy, fleet.policy_overrides).controller
         settings = RowSettings(len(self.task_names), controller, fleet.deadline_ms / 1000)
         self.telemetry = FleetTelemetry(settings, fleet.round_period_s, clock())
-        self.live_errors = LiveErrors()
+        self.live_errors = LiveErrors(_TREND_ROUND_COUNT * fleet.round_period_s)
         self.canary = CanaryWatch(self.telemetry, fleet.round_period_s)
         self.last_ready_s: float | None = None
+        self._active_s = math.inf
         self.stopped_s: float | None = None  # when the previous process saved its reports
         self.replicas: dict[str, ReplicaStatus | None] = {}
         self.samples: deque[FleetSample] = deque(maxlen=SAMPLE_COUNT_MAX)
@@ -116,7 +121,8 @@ class FleetMonitor:
         self.idle_round_count = 0  # of the skipped ones
         self.upload_counts: Counter[str] = Counter()
         self.upload_bytes = 0
-        self.list_gateways: Callable[[], tuple[GatewayStatus, ...]] = tuple
+        self.has_slow_disk = False
+        self.gateways = GatewayTable(self.telemetry.is_revoked, clock)
         # It gets each report from before this replica's start, and that report's age.
         self.on_restored_report: Callable[[Report, float], None] = lambda report, age_s: None
         self._rejections: deque[dict[str, str]] = deque(maxlen=2)
@@ -129,6 +135,7 @@ class FleetMonitor:
         The former are few: a box has booted or moved, or a batch was lost.
         """
         telemetry, now_s, roster_reports = self.telemetry, self.clock(), list[Report]()
+        self._record_activity(now_s)
         is_continued, parts, reports = telemetry.find_continuations(batch), [batch], []
         if not is_continued.all():
             reports = normalize_valid_reports(batch.contents[~is_continued])
@@ -209,7 +216,7 @@ class FleetMonitor:
         if (own_status := self.get_status()) is not None and own_status.ready:
             self._record_readiness(now_s)
             if own_status.fleet:
-                self.live_errors.observe_model(own_status.fleet.model)
+                self.live_errors.observe_model(own_status.fleet.model, now_s)
             # The weights name the current version's tasks, to which a publish may have added.
             if own_status.task_weights and tuple(own_status.task_weights) != self.task_names:
                 self.task_names = tuple(own_status.task_weights)
@@ -233,7 +240,16 @@ class FleetMonitor:
         for start_s in (self.last_ready_s, self.stopped_s):
             if start_s is not None and now_s - start_s > _OUTAGE_MIN_S:
                 self.telemetry.record_outage(start_s, now_s)
+        if not self.takes_reports:
+            self.gateways.restart_timeouts()
         self.last_ready_s, self.stopped_s = now_s, None
+        self._record_activity(now_s)
+
+    def _record_activity(self, now_s: float) -> None:
+        """This replica is ready, or gets reports from a peer."""
+        if now_s - self._active_s > LATE_DURATION_S:
+            self.telemetry.records["follows_long_outage"] = True
+        self._active_s = now_s
 
     def observe_upload(self, result: str, byte_count: int) -> None:
         """Count one upload request. `result` is "stored" or the code of its `ErrorReply`."""
@@ -300,6 +316,16 @@ class FleetMonitor:
                 "shares_small_steps with `mirabel small-steps on`"
             )
         return tuple(warnings)
+
+    def list_gateways(self) -> tuple[GatewayStatus, ...]:
+        return self.gateways.list_statuses()
+
+    def list_alert_warnings(self) -> list[str]:
+        """Return what `MirabelGatewaySilent` and `MirabelModelWorse` report. It names no box."""
+        warnings = [
+            f"{item.id} is silent" for item in self.list_gateways() if item.state == "silent"
+        ]
+        return warnings + self.live_errors.list_warnings(self.known_task_names)
 
     def get_rollout(self) -> Rollout | None:
         status = self.get_status()

@@ -7,14 +7,17 @@ from typing import Any
 import numpy as np
 
 from mirabel.coordinator.monitoring.assets import encode_series
-from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S, count_cameras, count_states
-from mirabel.coordinator.monitoring.error_trend import REGRESSION_MARGIN, WINDOW_LABEL_COUNT
+from mirabel.coordinator.monitoring.box_states import count_cameras, count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.report_batches import NO_RESULT, Vector
-from mirabel.coordinator.monitoring.telemetry import Usage, count_values, resize_counts
+from mirabel.coordinator.monitoring.telemetry import (
+    LATE_DURATION_S,
+    Usage,
+    count_values,
+    resize_counts,
+)
 from mirabel.coordinator.replication.witness import remove_witness_id
-from mirabel.learning.exchange.variants import STABLE
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6
@@ -43,7 +46,7 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "warnings": [text.partition(": ")[0] for text in status.warnings]
         if status
         else [],  # no ids
-        "page_warnings": _list_page_warnings(monitor),
+        "page_warnings": monitor.list_alert_warnings(),
         "gateways": monitor.list_gateways(),
         "cameras": count_cameras(monitor.telemetry, is_reporting),
         "canary": monitor.canary.status,
@@ -63,21 +66,6 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "live_errors": monitor.live_errors.list_errors(monitor.known_task_names),
         "variant_errors": monitor.compare_variants(),
     }
-
-
-def _list_page_warnings(monitor: FleetMonitor) -> list[str]:
-    """Return what `MirabelGatewaySilent`, and `MirabelModelWorse` for the stable model, report."""
-    warnings = [f"{x.id} is silent" for x in monitor.list_gateways() if x.state == "silent"]
-    windows = monitor.live_errors.compare_with_baseline(STABLE, monitor.task_names)
-    for name in monitor.task_names:
-        if all(item.labelled[name] >= WINDOW_LABEL_COUNT for item in windows):
-            current, baseline = (item.wrong[name] / item.labelled[name] for item in windows)
-            if current - baseline > REGRESSION_MARGIN:
-                warnings.append(
-                    f"version {monitor.get_version()} is wrong on {current:.0%} of the labels of "
-                    f"{name}, against {baseline:.0%} before"
-                )
-    return warnings
 
 
 def _describe_rates(rates: Usage | None) -> dict[str, Any]:

@@ -41,6 +41,7 @@ from mirabel.wire.boxes import Report
 # A box is silent once it has missed two reports, but not within the time that a failover takes.
 SILENCE_INTERVAL_COUNT = 2.5
 SILENCE_MIN_S = 5.0
+LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
 EARLIER_BOOT_COUNT_MAX = 3  # for each box, whose last reports are kept
 RESULT_COUNT_MAX = 4096  # of distinct upload results, which boxes choose
@@ -62,6 +63,7 @@ _RECORD = np.dtype(
         ("unsampled_s", "f8"),  # the uptime that its rates cover, until a sample has had them
         ("is_restored", "?"),  # from a file or a peer, so its rates are unknown
         ("is_silent_on_peer", "?"),  # so this replica's outage does not explain its silence
+        ("follows_long_outage", "?"),  # its next report does, so it may have old late requests
         ("is_registered", "?"),
         ("is_revoked", "?"),
         ("is_active", "?"),  # this and the next: what `take_activity` has last said of it
@@ -187,6 +189,9 @@ class FleetTelemetry:
         self._records["is_registered"][index] = True
         self._records["is_revoked"][index] = is_revoked
 
+    def is_revoked(self, node_id: str) -> bool:
+        return node_id in self.indices and bool(self._records["is_revoked"][self.indices[node_id]])
+
     def get_report(self, index: int) -> Report | None:
         """Only a faulty gateway sends a report that cannot be decoded."""
         try:
@@ -234,6 +239,8 @@ class FleetTelemetry:
         indices, rows, width = self.add_boxes(batch.box_ids), batch.rows, self.settings.usage_width
         records, statuses = self._records[indices], rows["status"]
         usage, has_demand = batch.counts[:, :width].copy(), rows["has_demand"]
+        is_undated = records["follows_long_outage"] & (rows["elapsed_s"] > LATE_DURATION_S)
+        usage[is_undated, BOX_COUNTER_COUNT - 1], records["follows_long_outage"] = 0, False
         self._totals += usage.sum(axis=0)
         records["last_late_s"][usage[:, BOX_COUNTER_COUNT - 1] > 0] = now_s
         usage[:, :BOX_COUNTER_COUNT] += records["polled_usage"]

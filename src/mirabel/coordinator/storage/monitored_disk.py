@@ -1,8 +1,9 @@
-"""Detects a disk that is full, returns errors or hangs."""
+"""Detects a disk that is full, returns errors, hangs or is slow."""
 
 import asyncio
 import contextlib
 import time
+from collections import deque
 from collections.abc import Iterable, Iterator
 
 from mirabel.common.files import Bytes
@@ -11,6 +12,8 @@ from mirabel.coordinator.storage.disk import Disk
 PROBE_INTERVAL_S = 2.0
 # An operation moves at most one model, so a working disk needs far less.
 OPERATION_DURATION_MAX_S = 3.0
+# The disk is slow if most of this many probes took longer than this.
+PROBE_COUNT, PROBE_DURATION_MAX_S = 15, 0.5
 
 
 class MonitoredDisk:
@@ -20,6 +23,8 @@ class MonitoredDisk:
         self._disk = disk
         self._start_times_s: dict[object, float] = {}
         self._write_error: str | None = None
+        self._slow_probes: deque[bool] = deque(maxlen=PROBE_COUNT)
+        self.is_slow = False
 
     def get_fault(self) -> str | None:
         oldest_s = min(self._start_times_s.copy().values(), default=None)
@@ -60,9 +65,12 @@ class MonitoredDisk:
             self._disk.replace_file(name, content)
 
     def write_probe(self) -> None:
+        start_s = time.monotonic()
         with self._time_operation(), self._record_write_error():
             self._disk.write_probe()
         self._write_error = None  # unlike `replace_file`, it has checked the free space
+        self._slow_probes.append(time.monotonic() - start_s > PROBE_DURATION_MAX_S)
+        self.is_slow = 2 * sum(self._slow_probes) > PROBE_COUNT
 
     @contextlib.contextmanager
     def _time_operation(self) -> Iterator[None]:

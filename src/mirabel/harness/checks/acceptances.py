@@ -15,6 +15,8 @@ from mirabel.harness.history.run import RunInfo
 
 NOTICE_MIN_S = 1.5  # an early commit moves a round's end no closer than this
 DEADLINE_SKEW_S = 0.25  # between replicas: one heartbeat
+COMMAND_REASONS = ("rollback", "publish", "promote", "withdrawal")
+COMMAND_DURATION_S = 1.0  # from reading the round's updates until the round is skipped
 
 
 def check_acceptances(run: RunInfo, events: EventLog) -> Iterator[Case]:
@@ -37,7 +39,10 @@ def check_acceptances(run: RunInfo, events: EventLog) -> Iterator[Case]:
             if crash.time_s < decision.time_s and crash.end_s > event.time_s
             for replica_id in crash.replica_ids
         }
-        if event.time_s < ends_s[event.round] and 2 * len(crashed_ids) <= run.coordinator_count:
+        end_s = ends_s[event.round]
+        if decision.manifest.reason in COMMAND_REASONS:  # no notice, and its list precedes its swap
+            end_s -= NOTICE_MIN_S + COMMAND_DURATION_S
+        if event.time_s < end_s and 2 * len(crashed_ids) <= run.coordinator_count:
             yield (
                 "accepted_update_dropped",
                 f"{event.box_id} got 202 at {event.time_s:.2f} s, before round {event.round} "

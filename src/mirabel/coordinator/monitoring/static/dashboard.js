@@ -11,7 +11,7 @@ const LAG_STYLES = {
   "3+": ["3 or more", "bad"],
   not_serving: ["not serving", "series-3"],
 };
-const TROUBLE_STATES = ["hung", "not_serving", "late", "silent", "behind", "not_learning", "drifting", "refusing"];
+const TROUBLE_STATES = ["hung", "not_serving", "late", "silent", "behind", "not_learning", "drifting", "refusing", "camera_fault"];
 const NODE_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", silent: "bad", unknown: "muted", revoked: "muted" };
 
 let snapshot = null;
@@ -50,7 +50,7 @@ function drawHealth() {
     if (blocked_reason) notice = `This replica cannot commit a round: ${blocked_reason}. Running boxes keep serving.`;
     if (!is_live) notice += figures_age_s === null ? " It has no current figures about them." : ` Its figures about them are ${formatAge(figures_age_s)} old.`;
     if (isFleetSilent(snapshot)) notice += " No box reports: each is stopped, or cannot reach the replicas.";
-    warnings = [...snapshot.page_warnings, ...(operatorWarnings ?? snapshot.warnings)];
+    warnings = [...new Set([...snapshot.page_warnings, ...(operatorWarnings ?? snapshot.warnings)])];
   }
   showMessage("notice-text", notice);
   fillTable("warnings", [isOperator() ? "Warnings" : "Warnings (the operator sees their details)"], warnings.map((text) => [text]));

@@ -79,7 +79,7 @@ let boxRequestCount = 0;
 
 async function refreshBoxes() {
   const requestNumber = ++boxRequestCount;
-  const query = new URLSearchParams({ limit: TABLE_ROWS_MAX });
+  const query = new URLSearchParams({ limit: TABLE_ROWS_MAX, format: 2 });
   for (const name of ["search", "tag", "state", "camera", "variant"]) {
     const value = getElement(name).value.trim();
     if (value) query.set(name, value);
@@ -154,13 +154,16 @@ function drawParticipants({ round, updates, rejected, absent }, corrections) {
   showMessage("lookup-message", `Round ${round}: ${counts.join(", ")}${suffix}`);
 }
 
-let lastCommand = null; // when it ended, its message's element, and the fleet's state after it if it succeeded
+let lastCommand = null; // when it ended, its message's element, whether it succeeded, and the fleet's state after it
+
+const getCanaryVersion = (state) => state?.model.variants.find(({ canary }) => canary)?.created_version;
 
 // Removes the last command's message once it is old, or figures requested after it contradict it.
 function expireCommandMessage(state, requestedAt) {
   if (!lastCommand || requestedAt < lastCommand.endedAt + FIGURES_AGE_MAX_MS) return;
-  const { endedAt, messageId, result } = lastCommand;
-  const isOutdated = result && (result.frozen !== state?.frozen || result.model.version !== state?.model.version);
+  const { endedAt, messageId, isConfirmed, endState } = lastCommand;
+  const getVersion = isConfirmed ? (item) => item?.model.version : getCanaryVersion;
+  const isOutdated = endState && (endState.frozen !== state?.frozen || getVersion(endState) !== getVersion(state));
   if (isOutdated || requestedAt > endedAt + MESSAGE_DURATION_MS) showMessage(messageId, "");
 }
 
@@ -199,7 +202,9 @@ async function runCommand(path, getQuestion, describeResult, { messageId = "comm
     showMessage(messageId, `Not confirmed: ${error.message}`, "bad");
   }
   clearInterval(renewalTimer);
-  lastCommand = { endedAt: Date.now(), messageId, result };
+  const command = (lastCommand = { endedAt: Date.now(), messageId, isConfirmed: Boolean(result), endState: result });
+  // The page's figures may be from before the change that caused the refusal.
+  command.endState ??= (await fetchJson("dashboard/data.json").catch(() => null))?.state;
 }
 
 const freezeRounds = () =>

@@ -11,6 +11,7 @@ const BOX_STATE_COLORS = {
   not_learning: "series-1",
   drifting: "series-5",
   refusing: "series-0",
+  camera_fault: "bad",
   never_reported: "neutral",
   serving: "good",
   revoked: "muted",
