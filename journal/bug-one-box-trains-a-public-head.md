@@ -11,4 +11,4 @@ Counting labels was not enough: two right answers give steps that are not zero, 
 
 **Test.** `tests/learning/test_head_privacy.py`.
 
-**Cost.** A task that under three boxes label trains the public backbone, but not its head. A summary has one more number for each task. One class's column of a head is not protected separately.
+**Cost.** A task that under three boxes label trains the public backbone, but not its head. A summary has one more number for each task. [Each class's column](bug-one-box-trains-a-public-column.md) has the same rule.

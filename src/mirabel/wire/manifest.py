@@ -54,3 +54,5 @@ class Manifest(Message, frozen=True, kw_only=True):
     absent_counts: dict[str, int] = {}  # noqa: RUF012 (of all of them; empty before 0.5.0)
     # The reasons for the previous round that boxes reported only after it was decided.
     previously_absent: dict[str, tuple[str, ...]] = {}  # noqa: RUF012
+    # With small steps on, one or two boxes made a part of a public step, such as a task's head.
+    has_small_part: bool = False

@@ -107,7 +107,7 @@ def _has_pruned_steps(catalog: Catalog, version: int) -> bool:
 def _lists_small_step(manifest: Manifest) -> bool:
     notes = ("isolated", *ZERO_UPDATE_NOTES)
     counts = Counter(x.variant for x in manifest.updates if x.weight > 0 and x.note not in notes)
-    return any(count < PUBLIC_CONTRIBUTOR_COUNT_MIN for count in counts.values())
+    return manifest.has_small_part or any(x < PUBLIC_CONTRIBUTOR_COUNT_MIN for x in counts.values())
 
 
 def _list_box_ids(manifest: Manifest) -> frozenset[str]:

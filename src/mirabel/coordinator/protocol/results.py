@@ -54,6 +54,7 @@ def record_result(
             if item.box_id not in result.counted
         ),
         gate_accuracies=result.gate_accuracies or manifest.gate_accuracies,
+        has_small_part=result.has_small_part,
     )
 
 

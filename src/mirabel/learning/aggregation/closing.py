@@ -18,7 +18,11 @@ from msgspec.structs import replace
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
 from mirabel.learning.aggregation.gate import ValidationGate, Verdict
-from mirabel.learning.aggregation.head_privacy import list_exposed_heads
+from mirabel.learning.aggregation.head_privacy import (
+    changes_columns,
+    freeze_columns,
+    list_exposed_columns,
+)
 from mirabel.learning.aggregation.head_refitting import compute_head_corrections
 from mirabel.learning.aggregation.influence import (
     assign_shards,
@@ -93,9 +97,11 @@ class TargetPlan(Message, frozen=True):
     shards: tuple[tuple[str, ...], ...] = ()  # of the boxes of a shared variant
     squared_norm_max: float | None = None  # as in `Weighting`
     sources: dict[str, int] = {}  # noqa: RUF012 (by box: its private variant, if not `parent`)
-    frozen_tasks: tuple[int, ...] = ()  # too few boxes trained their heads for a public step
+    # By task. Too few boxes trained them, so they change only if small steps are shared.
+    exposed_columns: dict[int, tuple[int, ...]] = {}  # noqa: RUF012
     step_fraction: float = 1.0
     folds_statistics: bool = False  # too few boxes trained them for a public step
+    has_exposed_part: bool = False  # as `_list_exposed_part`; only if small steps are shared
 
 
 class RoundPlan(Message, frozen=True):
@@ -105,6 +111,7 @@ class RoundPlan(Message, frozen=True):
     has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
     stepless_box_ids: frozenset[str] = frozenset()  # serving left them no compute
     revoked: tuple[Variant, ...] = ()  # as in `Routing`
+    shares_small_steps: bool = False
 
     def list_sums(self) -> dict[int, dict[str, float]]:
         """Return each sum's coefficients, by box. A target with no shards has its own number."""
@@ -132,6 +139,7 @@ class RoundResult:
     rejected: dict[str, str] = field(default_factory=dict)
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
     stepless_box_ids: frozenset[str] = frozenset()  # as in `RoundPlan`
+    has_small_part: bool = False  # one or two boxes made a part of a public model's step
 
 
 class RoundCloser:
@@ -181,7 +189,7 @@ class RoundCloser:
             updates = updates._replace(summaries=kept)
             routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
-        plan = replace(plan, revoked=routing.revoked)
+        plan = replace(plan, revoked=routing.revoked, shares_small_steps=updates.shares_small_steps)
         for variant, route in routing.routes.items():
             try:
                 self._add_target(plan, base, variant, route, summaries)
@@ -205,7 +213,7 @@ class RoundCloser:
         variant_count = sum(item.entry is not None for item in plan.targets.values())
         pass_count = self.gate.count_passes(variant_budget_s / max(variant_count, 1))
         models, refusals, entries, accuracies = {}, {}, [*plan.revoked], None
-        plan = replace(plan, counted=dict(plan.counted))
+        plan, has_small_part = replace(plan, counted=dict(plan.counted)), False
         for variant, target in plan.targets.items():
             try:
                 total, offset = self._add_shards(base, plan, variant, totals, pass_count)
@@ -220,6 +228,10 @@ class RoundCloser:
                 accuracies = {name: value for name, value in pairs if value is not None} or None
             if model:
                 models[variant], reference = model, verdict.reference or reference
+                has_small_part |= plan.shares_small_steps and (
+                    target.has_exposed_part
+                    or changes_columns(self._model, total + offset, target.exposed_columns)
+                )
             else:
                 refusals[variant] = str(verdict.defect)
             if model and target.entry:
@@ -242,7 +254,14 @@ class RoundCloser:
         parents = [item.parent for item in models.values()]
         table = VariantTable(advance_variants(base.table.variants, entries, parents), reference)
         return RoundResult(
-            table, None, models, counted, rejected, accuracies, plan.stepless_box_ids
+            table,
+            None,
+            models,
+            counted,
+            rejected,
+            accuracies,
+            plan.stepless_box_ids,
+            has_small_part,
         )
 
     def _add_target(
@@ -269,8 +288,7 @@ class RoundCloser:
         step_count = sum(coefficients[key] > 0 and _has_step(summaries[key]) for key in summaries)
         shards = assign_shards(ranked_ids) if route.entry and step_count > 1 else ()
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
-        shares_small_steps = self._policy.variants.resolve_small_steps(base.shares_small_steps)
-        is_unrestricted = is_isolated or shares_small_steps
+        is_unrestricted = is_isolated or plan.shares_small_steps
         label_count = sum(count_drawn_labels(self._policy, x.record) for x in summaries.values())
         is_whole_variant = route.entry is not None and not self._model.trains_scales
         plan.targets[variant] = TargetPlan(
@@ -286,7 +304,12 @@ class RoundCloser:
                 for key, item in summaries.items()
                 if item.record.variant != route.parent
             },
-            frozen_tasks=() if is_unrestricted else list_exposed_heads(summaries, coefficients),
+            exposed_columns=(
+                {} if is_isolated else list_exposed_columns(self._model, summaries, coefficients)
+            ),
+            has_exposed_part=plan.shares_small_steps
+            and not is_isolated
+            and bool(_list_exposed_part(self._policy, summaries)),
             folds_statistics=not is_unrestricted and can_fold_statistics(route, all_summaries),
             step_fraction=min(label_count / _WHOLE_STEP_LABEL_COUNT, 1) if is_whole_variant else 1,
         )
@@ -366,9 +389,8 @@ class RoundCloser:
             step = step + offset
             if target.folds_statistics:
                 fold_statistics(model, parent, step)
-            for task in target.frozen_tasks:
-                for view in model.view_head(step, task):
-                    view[...] = 0
+            if not plan.shares_small_steps:
+                freeze_columns(model, step, target.exposed_columns)
             # Scales fit one camera's statistics, and no head can repair that for another camera.
             # A private variant with no step keeps its boxes, so it must not change.
             entry = target.entry
@@ -392,27 +414,32 @@ class RoundCloser:
 
 
 def _list_exposed_boxes(policy: Policy, routing: Routing, updates: RoundUpdates) -> set[str]:
-    """Return the boxes that are too few in one part of a public step, while others make it public.
+    """Return the boxes that are too few in one part of a step that others make public."""
+    for route in () if updates.shares_small_steps else routing.routes.values():
+        is_public = route.entry is None or route.entry.private_box_ids is None
+        if is_public and not can_fold_statistics(route, updates.summaries):
+            summaries = {key: updates.summaries[key] for key in route.box_ids}
+            if box_ids := _list_exposed_part(policy, summaries):
+                return box_ids
+    return set()
+
+
+def _list_exposed_part(policy: Policy, summaries: Mapping[str, UpdateSummary]) -> set[str]:
+    """Return the boxes of a part of one step that one or two of more boxes have made.
 
     Alignment changes only the statistics, and a step on a few labels only the other parameters.
     An update that the weighting overrules hides nothing, nor does a return to the stable scales.
     """
-    for route in () if updates.shares_small_steps else routing.routes.values():
-        if route.entry is None or route.entry.private_box_ids is None:
-            own = {k: updates.summaries[k] for k in route.box_ids if k in updates.contributor_ids}
-            if can_fold_statistics(route, updates.summaries):
-                continue
-            parts = [
-                {key for key, x in own.items() if x.norm and not x.record.unlabelled_count},
-                {key for key, x in own.items() if x.statistics_norm},
-            ]
-            if any(item.record.unlabelled_count for item in own.values()):
-                weights = weight_updates(policy, [*own.values()], math.inf).weights
-                parts[1] &= {*itertools.compress(own, weights)}
-            for box_ids in parts:
-                if 0 < len(box_ids) < min(PUBLIC_CONTRIBUTOR_COUNT_MIN, len(own)):
-                    return box_ids
-    return set()
+    own = {k: x for k, x in summaries.items() if _has_step(x) and compute_score(policy, x.record)}
+    parts = [
+        {key for key, x in own.items() if x.norm and not x.record.unlabelled_count},
+        {key for key, x in own.items() if x.statistics_norm},
+    ]
+    if any(item.record.unlabelled_count for item in own.values()):
+        weights = weight_updates(policy, [*own.values()], math.inf).weights
+        parts[1] &= {*itertools.compress(own, weights)}
+    count_min = min(PUBLIC_CONTRIBUTOR_COUNT_MIN, len(own))
+    return next((box_ids for box_ids in parts if 0 < len(box_ids) < count_min), set())
 
 
 def _has_step(summary: UpdateSummary) -> bool:

@@ -14,6 +14,7 @@ import numpy as np
 
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Fraction, Message, NonNegativeInt
+from mirabel.learning.exchange.column_norms import encode_column_norms
 from mirabel.learning.exchange.quantization import (
     QuantizedVector,
     dequantize_vector,
@@ -82,6 +83,7 @@ class UpdateSummary(Message, frozen=True, array_like=True):
     statistics_norm: float = 0.0  # of an anchored model's running statistics, which `norm` omits
     keeps_labels: bool = True  # its box does if it is rejected, unless that runs release 0.4.0
     head_norms: tuple[float, ...] = ()  # by task; a node of release 0.5.0 measures none
+    column_norms: bytes = b""  # from `encode_column_norms`; a node before 0.8.0 measures none
 
 
 class _Header(Message, frozen=True, array_like=True):
@@ -154,7 +156,8 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
     heads = (model.view_head(delta, task) for task in range(model.task_count))
     head_norms = tuple(math.hypot(*map(np.linalg.norm, views)) for views in heads)
     norm = math.sqrt(squared_norm)
-    return UpdateSummary(record, norm, sketch, statistics_norm, keeps_labels, head_norms)
+    columns = encode_column_norms(model, delta, norm)
+    return UpdateSummary(record, norm, sketch, statistics_norm, keeps_labels, head_norms, columns)
 
 
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
