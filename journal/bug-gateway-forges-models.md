@@ -21,8 +21,18 @@ The hard part is knowing when to insist, since a gateway can strip the signature
 
 **Cost:** About 600 bytes and 63 µs for each box and version, and 3 µs for each directive. A box's
 supervisor imports `cryptography`: 3.6 MB of private memory, before it forks. A fleet from before
-0.6.0 is protected only after `rotate authority`, and a box that trusts any other authority is not. A
-gateway can still withhold versions, and offer any committed model, such as a canary.
+0.6.0 is protected only after `rotate authority`. A gateway can still withhold versions, and offer any
+committed model, such as a canary.
+
+**Other authorities:** At first any other authority in `ca_file`, such as a balancer's, turned the
+check off. Now only a fleet's own unmarked one does, which a box recognises by its name. Foreign ones
+attest nothing. So a box whose copy of the fleet's authority is stale now refuses new models, even if
+its balancer's authority is enough for TLS.
+
+**Why an older authority stays open:** A box with only that authority has two indistinguishable cases.
+Its gateway may be an honest one of 0.5.0, which relays no signature, or a stolen one that strips it and
+sends the same bytes. Only something that no gateway relays can tell them apart, and that is a changed
+`ca_file`. A box with only a balancer's authority has no key to check with.
 
 **Test:** `tests/security/test_attested_models.py`, and
 `tests/security/test_joins.py::test_gateway_cannot_replace_a_boxs_authorities`.

@@ -11,7 +11,7 @@ another box's, with no record.
 **Fix:** A certificate counts only for a join that a restore has lost, and that join is stored and
 logged.
 
-**Cost:** None. Until `retire`, the old secret can still run commands, which leave records.
+**Cost:** None.
 
 **Test:**
 `tests/security/test_joins.py::test_certificate_that_the_secret_signed_yields_no_unrecorded_credential`

@@ -7,7 +7,7 @@ import msgspec
 from mirabel.cluster import joining
 from mirabel.cluster.join_tokens import create_token
 from mirabel.security.attestations import AttestationVerifier
-from mirabel.security.certificates import create_authority, derive_authority
+from mirabel.security.certificates import create_authority
 from mirabel.security.join_tokens import encode_join_token
 from tests.coordinator.test_restore_sources import (
     enroll_after_other_restore,
@@ -26,10 +26,10 @@ async def test_records_of_a_drill_that_nothing_followed_are_skipped(tmp_path):
         assert await restore_with_records(replica, drill, backup_file) == (False, {})
 
 
-@mark_known_issue("a box checks signatures only if it trusts no earlier or foreign authority")
-def test_box_that_also_trusts_a_balancers_authority_checks_its_models():
-    authorities = (create_authority("test"), derive_authority(b"key", "balancer"))
-    assert AttestationVerifier.load(b"".join(item.certificate_pem for item in authorities))
+@mark_known_issue("a box cannot know that every node of a fleet from before 0.6.0 is upgraded")
+def test_box_that_trusts_an_authority_of_0_5_0_checks_its_models(monkeypatch):
+    monkeypatch.setattr("mirabel.security.certificates.ATTESTING_UNIT", None)
+    assert AttestationVerifier.load(create_authority("test").certificate_pem)
 
 
 @mark_known_issue("a gateway ends TLS, and a join sends the token's secret itself")

@@ -24,8 +24,15 @@ POINTER = ModelPointer(5, "a" * 64, variants=(VariantPointer(1, 2, "b" * 64),))
 REPORT = Report("a", DemandReport(1, 1, 1.0, *[(0, 0)] * 5), 1, 0.0, 0.0, witness_version=1)
 
 
-def sign_pointer(directory, pointer, name="coordinator-0", authority=AUTHORITY, purpose="models"):
-    pair = issue_certificate(authority, name, ["localhost"])
+def sign_pointer(
+    directory,
+    pointer,
+    name="coordinator-0",
+    authority=AUTHORITY,
+    purpose="models",
+    hosts=("c0.example.net", "127.0.0.1"),
+):
+    pair = issue_certificate(authority, name, hosts)
     (directory / "certificate").write_bytes(pair.certificate_pem)
     (directory / "key").write_bytes(pair.key_pem)
     signer = AttestationSigner.load(directory / "certificate", directory / "key")
@@ -40,7 +47,12 @@ def verifier():
 
 @pytest.mark.parametrize(
     "options",
-    [{"name": "gateway-0"}, {"authority": create_authority("test")}, {"purpose": "authorities"}],
+    [
+        {"name": "gateway-0"},
+        {"authority": create_authority("test")},
+        {"purpose": "authorities"},
+        {"name": "depot-north", "hosts": ["g0.example.net"]},  # a gateway's, as 0.5.0 renews it
+    ],
 )
 def test_only_a_replica_of_the_fleet_can_attest(tmp_path, verifier, options):
     with pytest.raises(msgspec.ValidationError, match="no replica has signed"):
@@ -66,9 +78,26 @@ def test_attestation_covers_no_other_model(tmp_path, verifier, changes):
     verifier.check_pointer(POINTER, b"")
 
 
-def test_box_that_trusts_an_earlier_or_a_foreign_authority_needs_no_attestation():
-    other_pem = derive_authority(b"key", "earlier").certificate_pem
-    assert AttestationVerifier.load(AUTHORITY.certificate_pem + other_pem) is None
+def test_box_that_trusts_an_earlier_or_only_a_foreign_authority_needs_no_attestation(monkeypatch):
+    monkeypatch.setattr("mirabel.security.certificates.ATTESTING_UNIT", None)
+    for name in ("test", "another-fleet"):
+        other_pem = create_authority(name).certificate_pem
+        assert AttestationVerifier.load(AUTHORITY.certificate_pem + other_pem) is None
+    assert AttestationVerifier.load(derive_authority(b"key", "balancer").certificate_pem) is None
+
+
+def test_box_that_also_trusts_a_balancers_authority_checks_its_models(tmp_path, monkeypatch):
+    """Not even a foreign authority with the mark can attest."""
+    monkeypatch.setattr(
+        "mirabel.security.certificates._format_authority_name", lambda *_: "Root CA"
+    )
+    foreign = create_authority("balancer")
+    others_pem = foreign.certificate_pem + derive_authority(b"key", "balancer").certificate_pem
+    verifier = AttestationVerifier.load(others_pem + AUTHORITY.certificate_pem)
+    assert verifier.read_claims("models", sign_pointer(tmp_path, POINTER))
+    for content in (b"", sign_pointer(tmp_path, POINTER, authority=foreign)):
+        with pytest.raises(msgspec.ValidationError, match="no replica has signed"):
+            verifier.read_claims("models", content)
 
 
 def create_box_client(replica):

@@ -442,6 +442,7 @@ async def test_token_of_0_5_0_ends_when_a_later_authority_signs(fleet, monkeypat
 
     with monkeypatch.context() as patch:  # as that release creates an authority and a token
         patch.setattr("mirabel.security.certificates.ATTESTING_UNIT", None)
+        patch.setattr(rotation, "ROTATED_UNIT", None)
         patch.setattr("mirabel.cluster.join_tokens.list_key_ids", lambda _: ())
         patch.setattr(joins, "read_authority_ids", lambda _: ())
         await rotate_authority("add", "promote", "retire")

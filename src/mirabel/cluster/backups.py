@@ -26,6 +26,7 @@ from mirabel.cluster.operator_client import (
     create_replica_client,
 )
 from mirabel.cluster.retired_keys import check_backup_keys, check_retired_keys, read_key_ids
+from mirabel.cluster.superseded_keys import merge_superseded_keys
 from mirabel.cluster.withdrawals import apply_withdrawals
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
@@ -201,6 +202,7 @@ def prepare_restore(
         index = _merge_known_tasks(records, backup.index)
         intents = set(IntentLog(layout.operator_config_file).read_intents().values())
         index = _merge_identities(layout, first_config, records, intents, index)
+        index = merge_superseded_keys(layout, index)
         index = _apply_box_intents(intents, index, first_version)
         index = _merge_join_tokens(records, index, max(previous, index.fleet_revision[0]))
         index = _merge_small_steps(first_config, records, index)

@@ -27,9 +27,17 @@ def sign_with_promoted_key(layout: FleetLayout, credential: str) -> str:
 
     Without a secret in `layout`, or outside a rotation, it is unchanged.
     """
-    with contextlib.suppress(InputError, AuthenticationError):
+    if secret := read_promoted_secret(layout):
+        with contextlib.suppress(AuthenticationError):
+            return issue_credential(secret, verify_credential(secret, credential))
+    return credential
+
+
+def read_promoted_secret(layout: FleetLayout) -> bytes | None:
+    """Return the directory's secret, if it is between the steps `promote` and `retire`."""
+    with contextlib.suppress(InputError):
         new_key = read_secret(layout.next_secret_file)
         secret = read_secret(next(iter(read_coordinator_configs(layout).values())).secret_file)
         if secret.split()[0] == new_key:
-            return issue_credential(secret, verify_credential(secret, credential))
-    return credential
+            return secret
+    return None

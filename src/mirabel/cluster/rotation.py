@@ -5,6 +5,7 @@ Replacing a root of trust takes three steps, each of which must reach every node
 key stays in the operator's directory until then, so each step can be repeated safely.
 """
 
+import contextlib
 import re
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -19,13 +20,22 @@ from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorConfig, create_replica_client
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.cluster.retired_keys import read_key_ids
+from mirabel.cluster.superseded_keys import supersede_old_keys
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.gateway.config import GatewayConfig
 from mirabel.security.attestations import choose_common_name
-from mirabel.security.certificates import KeyPair, create_authority, issue_certificate, list_key_ids
+from mirabel.security.certificates import (
+    REPLICA_HOST,
+    ROTATED_UNIT,
+    KeyPair,
+    create_authority,
+    has_rotated_issuer,
+    issue_certificate,
+    list_key_ids,
+)
 from mirabel.security.credentials import (
     OPERATOR_NAME,
     Identity,
@@ -88,13 +98,13 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
     if step == "promote":
         key_pem = _CERTIFICATE_PATTERN.sub(b"", pending_pem).lstrip()
         write_atomically(_get_authority_key_file(layout), key_pem, mode=PRIVATE_MODE)
-        paths += renew_certificates(layout)
+        paths += renew_certificates(layout, is_rotated=True)
     elif step == "retire":
         pending_file.unlink()
     return paths
 
 
-def renew_certificates(layout: FleetLayout) -> list[Path]:
+def renew_certificates(layout: FleetLayout, is_rotated: bool = False) -> list[Path]:
     """Issue each coordinator and gateway a new key and certificate for its URL and public names."""
     authority, public_names, paths = read_authority(layout), read_public_names(layout), []
     replicas, gateways = read_coordinator_configs(layout).values(), _read_gateway_configs(layout)
@@ -102,11 +112,18 @@ def renew_certificates(layout: FleetLayout) -> list[Path]:
         check_gateway_hosts(next(iter(replicas)), public_names)
     nodes = [(item.id, item.tls, item.address.url, False) for item in replicas]
     nodes += [(item.id, item.tls, item.url, True) for item in gateways]
+    for config in replicas:
+        with contextlib.suppress(OSError, ValueError):  # a lost certificate must be replaceable
+            is_rotated |= bool(
+                config.tls and has_rotated_issuer(config.tls.certificate_file.read_bytes())
+            )
+    unit = ROTATED_UNIT if is_rotated else None
     for node_id, tls, url, is_gateway in nodes:
         if tls is not None:
-            other_hosts = [] if is_gateway else [LOOPBACK_HOST]
+            other_hosts = [] if is_gateway else [REPLICA_HOST]
             hosts = [urlsplit(url).hostname or LOOPBACK_HOST, *other_hosts, *public_names]
-            pair = issue_certificate(authority, choose_common_name(node_id, is_gateway), hosts)
+            name = choose_common_name(node_id, is_gateway)
+            pair = issue_certificate(authority, name, hosts, unit=unit)
             write_atomically(tls.key_file, pair.key_pem, mode=PRIVATE_MODE)
             write_atomically(tls.certificate_file, pair.certificate_pem, mode=PRIVATE_MODE)
             paths += [tls.key_file, tls.certificate_file]
@@ -139,6 +156,7 @@ def _read_gateway_configs(layout: FleetLayout) -> list[GatewayConfig]:
 
 def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
     """Revoke the operator's credential and write a new one. The old one may be lost."""
+    supersede_old_keys(layout)
     client = create_replica_client(layout)
     credential = client.replace_credential(
         Intent("operator", OPERATOR_NAME),

@@ -132,7 +132,10 @@ def _create_application(node: Node) -> tuple[web.Application, GatewayRoutes, Gat
     box_routes = BoxRoutes(node, small_steps)
     gateways = GatewayRoutes(node, small_steps, box_routes)
     leases, revocations = node.command_leases, RevocationSync(node, gateways)
-    application = web.Application(middlewares=[convert_errors, leases.expire_commands])
+    maintenance = MaintenanceRoutes(node, revocations)
+    application = web.Application(
+        middlewares=[convert_errors, maintenance.refuse_superseded_keys, leases.expire_commands]
+    )
     for routes in (
         leases,
         box_routes,
@@ -143,7 +146,7 @@ def _create_application(node: Node) -> tuple[web.Application, GatewayRoutes, Gat
         JoinRoutes(node, small_steps),
         PrivacyRoutes(node, small_steps),
         PublishingRoutes(node, small_steps),
-        MaintenanceRoutes(node, revocations),
+        maintenance,
     ):
         application.add_routes(routes.list_routes())
     application.add_routes(node.membership.routes)

@@ -1,7 +1,7 @@
 """A replica's signature, which a box can check although a gateway has relayed it.
 
 A replica signs with its TLS key, and attaches its certificate. A box needs such signatures only if
-each authority that it trusts has `ATTESTING_UNIT`, since an earlier release makes none.
+each fleet's authority that it trusts has `ATTESTING_UNIT`, since an earlier release makes none.
 See journal/bug-gateway-forges-models.md.
 """
 
@@ -16,7 +16,12 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
 from mirabel.common.structs import Message
-from mirabel.security.certificates import ATTESTING_UNIT
+from mirabel.security.certificates import (
+    ATTESTING_UNIT,
+    has_replica_host,
+    has_unit,
+    is_fleet_authority,
+)
 
 Purpose = Literal["models", "authorities"]
 _GATEWAY_PREFIX = "gateway"  # of the common name in a certificate that may attest nothing
@@ -41,7 +46,7 @@ class AttestationSigner:
     def load(cls, certificate_file: Path, key_file: Path) -> Self | None:
         """Return `None` unless an attesting authority has issued the certificate."""
         certificate = x509.load_pem_x509_certificates(certificate_file.read_bytes())[0]
-        if not _is_attesting(certificate.issuer):
+        if not has_unit(certificate.issuer, ATTESTING_UNIT):
             return None
         key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
         return cls(certificate, key) if isinstance(key, ec.EllipticCurvePrivateKey) else None
@@ -58,12 +63,12 @@ class AttestationVerifier:
 
     @classmethod
     def load(cls, ca_pem: bytes) -> Self | None:
-        """Return `None` if the fleet may make no attestations."""
+        """Return `None` if the fleet may make no attestations. Foreign authorities sign none."""
         try:
-            authorities = x509.load_pem_x509_certificates(ca_pem)
+            own = [*filter(is_fleet_authority, x509.load_pem_x509_certificates(ca_pem))]
         except ValueError:  # a form that only OpenSSL reads, and so not the fleet's own
             return None
-        return cls(authorities) if all(_is_attesting(x.subject) for x in authorities) else None
+        return cls(own) if own and all(has_unit(x.subject, ATTESTING_UNIT) for x in own) else None
 
     def read_claims(self, purpose: Purpose, content: bytes) -> bytes:
         """Raise `AttestationError` unless a replica has signed them for `purpose`."""
@@ -91,9 +96,11 @@ class AttestationVerifier:
             certificate.verify_directly_issued_by(issuer)
             [name] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
             key = certificate.public_key()
-            if str(name.value).startswith(_GATEWAY_PREFIX) or not isinstance(
-                key, ec.EllipticCurvePublicKey
-            ):
+            # Release 0.5.0 names a gateway's certificate by any id that the operator chose.
+            is_replica = has_replica_host(certificate) and not str(name.value).startswith(
+                _GATEWAY_PREFIX
+            )
+            if not (is_replica and isinstance(key, ec.EllipticCurvePublicKey)):
                 raise ValueError(f"{name.value!r} is not a replica")
             self._keys = dict(list(self._keys.items())[-8:]) | {content: key}
         return self._keys[content]
@@ -104,11 +111,6 @@ def choose_common_name(node_id: str, is_gateway: bool) -> str:
     if node_id.startswith(_GATEWAY_PREFIX) == is_gateway:
         return node_id
     return _GATEWAY_PREFIX if is_gateway else "coordinator"
-
-
-def _is_attesting(name: x509.Name) -> bool:
-    units = name.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
-    return any(item.value == ATTESTING_UNIT for item in units)
 
 
 def _format_message(purpose: Purpose, claims: bytes) -> bytes:

@@ -2,6 +2,7 @@
 
 import hmac
 import ipaddress
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
@@ -16,6 +17,8 @@ from mirabel.common.errors import InputError
 AUTHORITY_LIFETIME_DAYS = 20 * 365
 CERTIFICATE_LIFETIME_DAYS = 5 * 365
 ATTESTING_UNIT = "signed models"  # in an authority's name; see `attestations`
+ROTATED_UNIT = "rotated authority"  # in a node's name: `rotate authority` has promoted its issuer
+REPLICA_HOST = "127.0.0.1"  # every release names it in a replica's certificate, and in no gateway's
 
 # A box without a clock battery boots in 1970, and must still accept a certificate.
 _NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
@@ -46,6 +49,7 @@ def issue_certificate(
     name: str,
     hosts: Iterable[str],
     lifetime_days: int | None = CERTIFICATE_LIFETIME_DAYS,
+    unit: str | None = None,
 ) -> KeyPair:
     """Issue a server and client certificate for `hosts`, which are DNS names or IP addresses."""
     issuer = x509.load_pem_x509_certificate(authority.certificate_pem)
@@ -59,7 +63,7 @@ def issue_certificate(
     alternative_names = [_encode_host(host) for host in dict.fromkeys(hosts)]
     authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
     certificate = (
-        _start_certificate(_encode_name(name), key, lifetime_days, is_authority=False)
+        _start_certificate(_encode_name(name, unit), key, lifetime_days, is_authority=False)
         .issuer_name(issuer.subject)
         .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -91,6 +95,28 @@ def list_key_ids(bundle_pem: bytes, leaf_pem: bytes | None = None) -> tuple[str,
         certificates.sort(key=lambda item: item.subject != issuer)
     identifiers = (x509.SubjectKeyIdentifier.from_public_key(x.public_key()) for x in certificates)
     return tuple(item.digest.hex() for item in identifiers)
+
+
+def has_unit(name: x509.Name, unit: str) -> bool:
+    units = name.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    return any(item.value == unit for item in units)
+
+
+def has_rotated_issuer(leaf_pem: bytes) -> bool:
+    return has_unit(x509.load_pem_x509_certificates(leaf_pem)[0].subject, ROTATED_UNIT)
+
+
+def is_fleet_authority(certificate: x509.Certificate) -> bool:
+    """Return whether `create_authority` of any release has made it."""
+    names = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    has_name = any(re.search(r" CA [0-9a-f]{16}\Z", str(item.value)) for item in names)
+    return has_name and certificate.not_valid_after_utc != _NO_EXPIRY
+
+
+def has_replica_host(certificate: x509.Certificate) -> bool:
+    names = (x.value for x in certificate.extensions)
+    host = _encode_host(REPLICA_HOST)
+    return any(isinstance(x, x509.SubjectAlternativeName) and host in x for x in names)
 
 
 def _format_authority_name(name: str, key_id: str) -> str:

@@ -16,6 +16,7 @@ import time
 
 import msgspec
 from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
@@ -28,6 +29,7 @@ from mirabel.coordinator.monitoring.last_reports import encode_last_reports
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Catalog, Head
+from mirabel.coordinator.rounds.commands import CommandRefusedError
 from mirabel.coordinator.storage.backup import (
     SAVED_KEYS_PREFIX,
     UNCONFIRMED_BACKUP_PATH,
@@ -59,6 +61,7 @@ class MaintenanceRoutes:
                 allow_head=False,
             ),
             web.get(KEYS_PATH, self._get_keys),
+            web.post(KEYS_PATH + "/{name}", self._post_command_key),
             web.get("/v1/replica/operator-credential", self._get_operator_revision),
             web.post("/v1/replica/operator-credential", self._post_operator_credential),
         ]
@@ -151,6 +154,21 @@ class MaintenanceRoutes:
     async def _get_keys(self, request: web.Request) -> web.Response:
         verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
         return create_json_reply(self._keys)
+
+    async def _post_command_key(self, request: web.Request) -> web.Response:
+        await self._node.admit_request(request, "replica", allows_halt=True)
+        if request.match_info["name"] != self._keys.secret_ids[0]:
+            raise CommandRefusedError(f"{self._node.config.id} signs with another key")
+        await self._node.access.supersede_keys()
+        logger.warning("keys_superseded", extra={"key_ids": self._keys.secret_ids[1:]})
+        return web.Response(status=204)
+
+    @web.middleware
+    async def refuse_superseded_keys(
+        self, request: web.Request, handler: Handler
+    ) -> web.StreamResponse:
+        self._node.access.check_signing_key(request.headers.get(hdrs.AUTHORIZATION))
+        return await handler(request)
 
     async def _get_operator_revision(self, request: web.Request) -> web.Response:
         await self._node.admit_request(request, "replica", allows_halt=True)

@@ -24,14 +24,18 @@ from mirabel.coordinator.protocol.fences import (
 from mirabel.coordinator.protocol.records import HEAD_KEY
 from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.security.credentials import (
+    OPERATOR_NAME,
     AuthenticationError,
     Identity,
     Role,
+    compute_key_id,
     issue_credential,
     verify_authorization,
 )
 
 GENERATIONS_PREFIX = "v1/generations/"
+# By key id: 1 if that key of the secret no longer signs for the operator or a replica.
+SUPERSEDED_KEYS_PREFIX = f"{GENERATIONS_PREFIX}secret/"
 REFRESH_PERIOD_S = 1.0
 CACHE_AGE_MAX_S = 5.0  # long enough for an election
 READ_INTERVAL_MIN_S = 0.02  # bounds the load on the store when many requests need a read
@@ -53,6 +57,7 @@ class AccessControl:
         """With `is_restored`, the generations are incomplete until the store has a head."""
         self._awaits_head = is_restored
         self._secret = secret
+        self._keys = {SUPERSEDED_KEYS_PREFIX + compute_key_id(key): key for key in secret.split()}
         self._store = store
         self._generations: dict[str, int] = {}
         self.changed_box_ids: list[str] = []  # it only grows, so a reader can keep its position
@@ -73,6 +78,25 @@ class AccessControl:
         await self.check_cache()
         await self.check_identity(identity)
         return identity
+
+    def check_signing_key(self, header: str | None) -> None:
+        """Raise if a superseded key has signed an operator's or a replica's credential.
+
+        The key with which this replica signs is never refused, whatever a backup has recorded.
+        """
+        for name, key in list(self._keys.items())[1:]:
+            if self._generations.get(name) and _is_command_credential(key, header):
+                raise AuthenticationError(
+                    "the credential was signed with a key that `rotate operator` has superseded"
+                )
+
+    async def supersede_keys(self) -> None:
+        """Leave commands to the key with which this replica signs. Every replica must sign so."""
+        for index, name in enumerate(self._keys):
+            value = b"%d" % (index > 0)
+            while (entry := await self._store.read_key(name) or Entry(b"0", 0)).value != value:
+                await self._store.swap_entries({name: Entry(value, entry.revision)})
+        await self.refresh_cache()
 
     async def check_cache(self) -> float:
         """Return for how much longer the cached generations may be used, or raise."""
@@ -193,7 +217,16 @@ class AccessControl:
 
     def is_valid(self, identity: Identity) -> bool:
         key = get_generation_key(identity.role, identity.name)
-        return identity.generation == self._generations.get(key, 0)
+        # Only a thief of the secret has another operator, which `rotate operator` would not end.
+        is_forged = identity.role == "operator" and identity.name != OPERATOR_NAME
+        return identity.generation == self._generations.get(key, 0) and not is_forged
+
+
+def _is_command_credential(key: bytes, header: str | None) -> bool:
+    try:
+        return verify_authorization(key, header).role in ("operator", "replica")
+    except AuthenticationError:
+        return False
 
 
 def compute_next_generation(generation: int, command_hash: int = 0) -> int:

@@ -19,7 +19,7 @@ TOKENS_PREFIX = "v1/join-tokens/"
 
 class Authorities(NamedTuple):
     ids: tuple[str, ...]  # from `read_authority_ids`
-    is_attesting: bool  # the first one is, so it is later than every token of release 0.5.0
+    is_later: bool  # the first one began to sign after every token of release 0.5.0 was created
 
 
 class StoredToken(Message, frozen=True, kw_only=True):
@@ -43,7 +43,7 @@ class StoredToken(Message, frozen=True, kw_only=True):
 
     def has_ended(self, authorities: Authorities) -> bool:
         """It ends when a later authority signs."""
-        is_checked = bool(authorities.ids and (self.authority_ids or authorities.is_attesting))
+        is_checked = bool(authorities.ids and (self.authority_ids or authorities.is_later))
         return self.is_revoked or (is_checked and authorities.ids[0] not in self.authority_ids)
 
     def get_state(self, restored_version: int, authorities: Authorities) -> TokenState:

@@ -32,6 +32,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.rounds.commands import COMMAND_ID_BITS
 from mirabel.security.attestations import AttestationSigner
+from mirabel.security.certificates import has_rotated_issuer
 from mirabel.security.credentials import AuthenticationError, Identity, issue_credential
 from mirabel.security.join_tokens import hash_key
 from mirabel.wire.joins import JoinReply, JoinRequest
@@ -60,7 +61,8 @@ class JoinService:
         signer = tls and AttestationSigner.load(tls.certificate_file, tls.key_file)
         claims = compute_digest((self._ca_pem or "").encode()).encode()
         self._attestation = signer.sign_claims("authorities", claims) if signer else b""
-        self.authorities = Authorities(read_authority_ids(tls), is_attesting=bool(signer))
+        is_rotated = tls and has_rotated_issuer(tls.certificate_file.read_bytes())
+        self.authorities = Authorities(read_authority_ids(tls), bool(signer or is_rotated))
         # Joins conflict on their token's key. This also bounds what strangers ask of the store.
         self._lock = asyncio.Lock()
 
