@@ -45,8 +45,6 @@ CI runs one seed for each of 44 steps; `MIRABEL_LABEL_SEED_COUNT` raises that. I
 
 ## What remains
 
-- Deleting a segment loses the labels that no update had passed, with no count. A boot logs `label_log_missing` only if an update names the segment.
-- A restore uses up the labels of the rounds that it undoes, except those of a box's last update if its agent restarts. The box would
-  need the outcomes of earlier updates, and a signal to ask for their verdicts again. An old disk repeats labels, since only the box records their use.
+- Later fixes cover [a deleted segment](bug-deleted-segment-has-no-count.md) and [a restore](bug-restore-uses-up-labels.md).
 - A crash between a report and its deletion repeats the report.
 - A box on which 0.5.0 has already restarted the positions of a deleted log takes that log's labels as used.

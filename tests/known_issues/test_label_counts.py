@@ -14,8 +14,8 @@ from tests.support.label_life import run_faulty_box
 from tests.support.virtual_box import DAY, MODEL, draw_frames
 
 
-@mark_known_issue("the trainer discards the evicted labels in its memory when their round ends")
-def test_evicted_labels_of_a_missed_round_count_in_the_next_one(tmp_path):
+@mark_known_issue("the log has room for 48 of the 100 labels, and the trainer's memory for 64")
+def test_labels_of_a_missed_round_that_exceed_the_memory_count_in_the_next_one(tmp_path):
     async def run_history(box):
         await box.run_round("absent", lambda: box.post_labels(10))
 

@@ -8,26 +8,11 @@ import safetensors.numpy
 from mirabel.box.storage.task_history import TaskHistory
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
 from mirabel.learning.model.spec import TaskSpec
-from mirabel.wire.boxes import UploadStatus
 from tests.box.agent.conftest import box, fleet  # noqa: F401
-from tests.box.agent.test_label_faults import count_labels, get_segments
+from tests.box.agent.test_label_faults import count_labels
 from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
 from tests.support.known_issues import mark_known_issue
 from tests.support.label_life import run_faulty_box
-from tests.support.virtual_box import MODEL
-
-
-@mark_known_issue("a box records which labels only its last update counted")
-def test_labels_of_rounds_that_a_restore_undoes_train_again(tmp_path):
-    async def run_history(virtual_box):
-        for _ in range(2):
-            await count_labels(virtual_box)
-        coordinators = virtual_box.coordinators
-        coordinators.verdicts = dict.fromkeys(coordinators.verdicts, UploadStatus("absent"))
-        virtual_box.judge.counted.clear()
-        coordinators.replace_model(MODEL)
-
-    run_faulty_box(tmp_path, run_history)
 
 
 @mark_known_issue("only the box records which of its labels have counted")
@@ -39,17 +24,6 @@ def test_labels_of_an_old_disk_count_once(tmp_path):
         await virtual_box.stop()
         shutil.rmtree(data_dir)
         shutil.copytree(tmp_path / "copy", data_dir)
-        await virtual_box.boot()
-
-    run_faulty_box(tmp_path, run_history)
-
-
-@mark_known_issue("only the segment records the labels that no update has passed")
-def test_new_labels_of_a_deleted_segment_are_reported(tmp_path):
-    async def run_history(virtual_box):
-        await virtual_box.post_labels(12)
-        await virtual_box.stop()
-        get_segments(virtual_box)[0].unlink()
         await virtual_box.boot()
 
     run_faulty_box(tmp_path, run_history)

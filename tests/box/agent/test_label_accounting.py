@@ -58,7 +58,8 @@ def test_evicted_labels_count_from_memory_or_are_reported_as_dropped(tmp_path, f
     kept_counts = []
     box = run_box(tmp_path, 0, 1 << 13, run_history)
     assert kept_counts[0] < 96
-    assert box.count_dropped_labels() == (label_count - kept_counts[0] if fault else 0)
+    kept_count = 64 if fault == "rollback" else kept_counts[0]  # the trainer's store has 64 rows
+    assert box.count_dropped_labels() == (label_count - kept_count if fault else 0)
 
 
 def test_full_disk_does_not_report_counted_labels_as_dropped(tmp_path, monkeypatch):

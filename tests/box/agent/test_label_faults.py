@@ -40,6 +40,7 @@ OPERATIONS = {
     ("agent", "damaged"): "open",
     ("agent", "update_header"): "open create fsync replace",
     ("agent", "update"): "open create fsync replace",
+    ("agent", "update_history"): "open create fsync replace",
     ("agent", "counted_update"): "open create replace",
     ("agent", "refused_update"): "open",
     ("agent", "label_position.json"): "unlink",
@@ -166,7 +167,8 @@ async def delete_log(box):
     for _ in range(2):
         await count_labels(box)
         await box.boot()
-    shutil.rmtree(box.config.data_dir / "labels")
+    for name in ("labels", "label_index"):
+        shutil.rmtree(box.config.data_dir / name)
     for _ in range(2):
         await box.boot()
         await box.post_labels(5)
@@ -234,6 +236,7 @@ def omit_label_checksum(patch):
 
 def delete_before_reporting(patch):
     def settle_tombstone(self, path, *arguments):
+        self._index.remove_segment(path.stem)
         path.unlink()
         original(self, path, *arguments)
 
@@ -389,3 +392,48 @@ def test_long_outage_does_not_end_the_wait_for_a_verdict(tmp_path):
         await box.post_labels(1)
 
     assert not run_faulty_box(tmp_path, run_history).repeated
+
+
+def test_evicted_labels_of_a_missed_round_count_in_the_next_one(tmp_path):
+    async def run_history(box):
+        await box.run_round("absent", lambda: box.post_labels(6))
+        assert sum(len(x.examples) for x in LabelLogReader(box.config.data_dir).read_records()) < 50
+
+    judge = run_faulty_box(tmp_path, run_history, log_bytes_max=1 << 13)
+    assert len(judge.counted) == 60
+    assert judge.count_reported_labels() == 0
+
+
+def test_evicted_labels_are_reported_although_every_round_is_missed(tmp_path):
+    async def run_history(box):
+        await box.run_round("absent", lambda: box.post_labels(10))
+        for _ in range(9):
+            await box.run_round("absent")
+        assert box.judge.count_reported_labels() > 0
+
+    run_faulty_box(tmp_path, run_history, log_bytes_max=1 << 13)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("has_later_labels", [False, True])
+@pytest.mark.parametrize("loss", ["segment", "directory", "truncated"])
+def test_new_labels_of_a_deleted_segment_are_reported(tmp_path, loss, has_later_labels, is_running):
+    async def run_history(box):
+        await count_labels(box, 4)
+        await box.boot()
+        for count in (5, 7):
+            await box.post_labels(count)
+        if not is_running:
+            await box.stop()
+        segment = get_segments(box)[-1]
+        if loss == "directory":
+            shutil.rmtree(segment.parent)
+        else:
+            segment.unlink() if loss == "segment" else segment.write_bytes(b"")
+        if not is_running:
+            await box.boot()
+        if has_later_labels:
+            await box.post_labels(3)
+
+    judge = run_faulty_box(tmp_path, run_history)
+    assert (judge.count_reported_labels(), judge.events.count("labels_dropped")) == (12, 1)

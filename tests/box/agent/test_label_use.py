@@ -282,7 +282,7 @@ async def test_upgrade_from_0_4_0_keeps_the_labels_that_its_update_did_not_count
             arrays = dataclasses.asdict(serve_examples(model, model.initialize_weights(1), data, 0))
             arrays |= {"is_wrong": np.arange(label_count) == 0, "wall_time_s": np.zeros(1)}
             arrays |= {"format": np.array([3]), "round": np.array([round_number - age])}
-            writer.append_body(safetensors.numpy.save(arrays))
+            writer.append_body(safetensors.numpy.save(arrays), len(arrays["labels"]))
     record = TrainingRecord((25, 0, 0), (2, 0, 0), (1.0, 0.0, 0.0), 5)
     payload = encode_update(model, record, np.zeros(model.parameter_count, np.float32))
     fields = {"format_version": 1, "round": round_number, "box_id": box.config.id}

@@ -13,9 +13,9 @@ is sent, so every retry, on any replica and after any restart, carries the same 
 is the only durable one: an accepted update is sent again if a directive shows that it was lost.
 
 A label is used up only by a counted update that trained on it. `_record_counted` is that event,
-and nothing else moves `used_labels`. The next round's training waits for the verdict on the stored
-update, so no label is in two counted updates, unless that verdict is `unknown`. A job also omits
-the labels that `drop_labels` names.
+and only a check of earlier verdicts, as after a restore, also moves `used_labels`. The next round's
+training waits for both, so no label is in two counted updates, unless a verdict is `unknown`. A job
+also omits the labels that `drop_labels` names.
 """
 
 import math
@@ -166,6 +166,7 @@ class RoundMachine:
         self._dropped_ranges: Ranges = ()
         self._pending_upload = stored  # until its round's verdict, which the next round waits for
         self._pending_used_labels = stored_used_labels
+        self._is_checking_use = False
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
         self._was_accepted = False
         self._directive: Directive | None = None
@@ -226,6 +227,17 @@ class RoundMachine:
             self.dropped_end_position = max(self.dropped_end_position, end_position)
             self._dropped_ranges = ranges
             self.job_used_labels = self.used_labels.drop_labels(self.dropped_end_position, ranges)
+
+    def begin_use_check(self) -> bool:
+        """Suspend training until `finish_use_check`. Return false while a verdict is pending."""
+        if self._pending_upload is not None or self._is_checking_use:
+            return False
+        self._is_checking_use = True
+        return True
+
+    def finish_use_check(self, used: UsedLabels) -> None:
+        self._is_checking_use, self.used_labels = False, used
+        self.job_used_labels = used.drop_labels(self.dropped_end_position, self._dropped_ranges)
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
@@ -335,7 +347,7 @@ class RoundMachine:
         directive, base = self._directive, self._models.installed
         if directive is None or base is None or not self._has_base() or self._models.is_on_canary:
             return None
-        if self._is_awaiting_verdict():
+        if self._is_awaiting_verdict() or self._is_checking_use:
             return None
         selector, files = self._models.selector, self._models.get_trial_files()
         return TrainingJob(

@@ -12,6 +12,7 @@ from mirabel.box.agent.concurrency import STALL_TIMEOUT_S
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.label_drops import LabelDropper
+from mirabel.box.agent.label_use import LabelUseChecker
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.agent.recovery import SERVING_FRACTION_MIN, recover_update
 from mirabel.box.agent.round_machine import (
@@ -92,6 +93,9 @@ class Uploader:
             ),
         )
         self._dropper = LabelDropper(context, self.machine, tasks, on_job_change)
+        self._use = LabelUseChecker(
+            context, self.machine, self._dropper, tasks, self._fetch_verdict, self._handle_timer
+        )
 
     def get_announced_round(self) -> int:
         return self.machine.get_announced_round(pack_position(self._get_log_end()))
@@ -113,6 +117,7 @@ class Uploader:
                 "round_scheduled", directive.round, remaining_s=directive.remaining_s
             )
         self.perform_effects(self.machine.accept_directive(directive, now_s))
+        self._use.accept_command_version(directive.model.command_version)
 
     def perform_effects(self, effects: list[Effect]) -> None:
         """Call this with the result of every event that `machine` is given."""
@@ -186,6 +191,7 @@ class Uploader:
         def write_upload() -> Upload:
             digest = compute_digest(payload)
             upload = Upload(key.round, context.config.id, key.base_version, digest, payload)
+            self._use.history.save_changes()
             self._outbox.write_upload(upload, labels)
             return upload
 
@@ -258,9 +264,11 @@ class Uploader:
             logger.warning("label_use_unknown", extra=details)
         previous, self._counted = self.machine.used_labels, None
         self.perform_effects(self.machine.accept_status(upload, status))
+        self._use.accept_verdict(upload, previous)
         self._on_job_change()
         is_first = self.machine.used_labels != previous and not was_counted
         await self._dropper.drop_labels(upload if is_first else None)
+        await self._use.save_history()
 
     async def _fetch_verdict(self, upload: Upload) -> UploadStatus:
         """Only replies with no verdict have a limit. A link that fails may yet bring one."""

@@ -205,7 +205,7 @@ class LabelQueue:
             row_type = (self._model.input_dtype, self._model.spec.input_shape)
             body = pack_record(time.time(), rows, b"".join(inputs), new_keys, *row_type)
             try:
-                self._log.append_body(body)
+                self._log.append_body(body, len(rows))
             except OSError as error:
                 self._failures.record_failure(error)
                 state = "uncertain" if self._log.has_unconfirmed_record else "failed"

@@ -22,6 +22,7 @@ from mirabel.box.storage.evicted_labels import (
     replace_tombstone,
 )
 from mirabel.box.storage.label_audit import Hole, find_holes
+from mirabel.box.storage.label_index import LabelIndex
 from mirabel.box.storage.label_log import find_log_start
 from mirabel.box.storage.label_segments import (
     LogPosition,
@@ -56,7 +57,7 @@ class DroppedLabels:
 
     def __init__(self, data_dir: Path, input_bytes: int, report_labels: DropReporter) -> None:
         self._data_dir, self._directory = data_dir, get_log_directory(data_dir)
-        self._input_bytes = input_bytes
+        self._index, self._input_bytes = LabelIndex(data_dir), input_bytes
         self._report_labels = report_labels
         self._path = self._directory / "damaged"
         self.damaged_ranges = self._read_ranges()  # whose unused labels have been reported
@@ -145,13 +146,17 @@ class DroppedLabels:
         exceptions = np.concatenate([used.list_exceptions(), next_used.list_exceptions()])
         is_needed = bool(find_in_ranges(((first, last),), exceptions).any())
         with contextlib.suppress(OSError):
+            self._index.remove_segment(path.stem)
             replace_tombstone(path, positions[~is_dropped], is_needed)
             self._reported.pop(first, None)
             self._tombstone_failure_counts.pop(path, None)
 
     def _settle_hole(self, hole: Hole, ranges: Ranges, used: UsedLabels) -> None:
         """`ranges` is the part of `hole` that has not been settled."""
-        positions = list_lost_positions(hole.start, hole.stop, hole.positions, used)
+        found = hole.positions
+        if not hole.byte_count:  # the file is missing or truncated
+            found = [x for item in ranges for x in self._index.list_positions(*item)]
+        positions = list_lost_positions(hole.start, hole.stop, found, used)
         positions = positions[find_in_ranges(ranges, positions)]
         if hole.byte_count:
             segment_number, offset = unpack_position(hole.start)

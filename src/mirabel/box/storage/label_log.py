@@ -21,6 +21,7 @@ import numpy as np
 import safetensors.numpy
 
 from mirabel.box.storage.evicted_labels import write_tombstone
+from mirabel.box.storage.label_index import LabelIndex
 from mirabel.box.storage.label_segments import (
     COMPACTED_SUFFIX,
     HEADER,
@@ -92,10 +93,10 @@ def find_log_start(data_dir: Path) -> LogPosition:
 
 def find_log_end(data_dir: Path) -> LogPosition:
     """Return the position that follows the log's files. See also `Outbox.find_next_position`."""
+    paths = LabelIndex(data_dir).list_files()
     with contextlib.suppress(OSError):
-        if paths := list_log_files(get_log_directory(data_dir)):
-            return unpack_position(get_segment_range(paths[-1])[1])
-    return LogPosition(1, 0)
+        paths += list_log_files(get_log_directory(data_dir))
+    return LogPosition(max(map(get_segment_number, paths), default=0) + 1, 0)
 
 
 class LabelLogWriter:
@@ -112,6 +113,7 @@ class LabelLogWriter:
         """
         self._read_used_labels = read_used_labels or (lambda: UsedLabels(POSITION_MAX))
         self._directory = get_log_directory(data_dir)
+        self._index = LabelIndex(data_dir)
         self._segment_number_min = segment_number_min
         self._bytes_max = bytes_max
         self.end = LogPosition(0, 0)  # of its last append that succeeded
@@ -127,9 +129,9 @@ class LabelLogWriter:
 
     def append_record(self, record: LabelRecord) -> None:
         """As `append_body`."""
-        self.append_body(_encode_record(record))
+        self.append_body(_encode_record(record), len(record.examples))
 
-    def append_body(self, body: bytes) -> None:
+    def append_body(self, body: bytes, row_count: int) -> None:
         """Store a `pack_record` durably, or raise `OSError`, after which it may be retried."""
         content = HEADER.pack(len(body), zlib.crc32(body)) + body
         self._remove_unconfirmed_record()
@@ -164,8 +166,10 @@ class LabelLogWriter:
         self._unconfirmed = None
         self._free_bytes -= len(content)
         self.end = LogPosition(int(path[-12:]), offset + len(content))
+        self._index.add_record(self.end.offset, row_count)
 
     def close(self) -> None:
+        self._index.close()
         segment, self._segment = self._segment, None
         if segment is not None:
             segment.close()
@@ -206,16 +210,19 @@ class LabelLogWriter:
         number = max(last_number + 1, self._segment_number_min)
         self._segment_bytes = max(self._bytes_max // SEGMENT_COUNT, record_bytes)
         self._free_bytes = self._segment_bytes
-        self._evict_segments(segments)
+        used = self._read_used_labels()
+        self._evict_segments(segments, used)
+        kept_names = {path.name for path in segments if os.path.exists(path)}  # noqa: PTH110
+        self._index.remove_used_segments(kept_names, used)
         segment = (self._directory / f"{number:012d}").open("xb")
         status = os.fstat(segment.fileno())
         self._identity = (status.st_dev, status.st_ino)
+        self._index.open_segment(f"{number:012d}")
         return segment
 
-    def _evict_segments(self, paths: Sequence[Path]) -> None:
+    def _evict_segments(self, paths: Sequence[Path], used: UsedLabels) -> None:
         """Make room for one more. The newest always stays, so that numbers are never reused."""
-        sizes, used = {path: path.stat().st_size for path in paths}, self._read_used_labels()
-        exceptions = used.list_exceptions()
+        sizes, exceptions = {path: path.stat().st_size for path in paths}, used.list_exceptions()
 
         def has_room() -> bool:
             whole_count = sum(not is_compacted(path) for path in sizes)
@@ -297,7 +304,7 @@ class LabelLogReader:
     """Yields each record once, starting with the oldest. `list_unread_ranges` has what it skips."""
 
     def __init__(self, data_dir: Path, segment_number_min: int = 0) -> None:
-        self._directory = get_log_directory(data_dir)
+        self._directory, self._index = get_log_directory(data_dir), LabelIndex(data_dir)
         self.position = LogPosition(segment_number_min, 0)
         self._read_ranges = [(0, pack_position(LogPosition(1, 0)))]  # no segment has number 0
         self.error: OSError | None = None  # the last that made it skip something
@@ -364,7 +371,8 @@ class LabelLogReader:
                     self._add_read_range(first + start, first + (offset := stop))
                     yield record
             is_whole = offset > 0 if is_compacted(path) else offset == path.stat().st_size
-            if offset_max is None and is_whole:
+            is_closed = offset_max is None and is_whole
+            if is_closed and offset >= self._index.read_segment_size(path.name):
                 self._add_read_range(first + offset, last)
         except FileNotFoundError:  # it was evicted
             pass

@@ -16,6 +16,7 @@ from mirabel.common.files import (
     compute_digest,
     open_replacement,
     remove_obsolete_file,
+    sync_directory,
     write_atomically,
 )
 from mirabel.learning.training.position_ranges import Ranges
@@ -111,7 +112,39 @@ class Outbox:
         return LogPosition(end.segment_number + 1, 0)
 
     def write_upload(self, upload: Upload, labels: LabelOutcomes | None = None) -> None:
-        used, next_used = labels or LabelOutcomes()
+        header = self._write_header(upload, labels or LabelOutcomes())
+        remove_obsolete_file(self._dropped_count_path)
+        remove_obsolete_file(self._position_path)  # the next write fsyncs its directory
+        with open_replacement(self._path, mode=0o600) as file:  # the encoder would copy the payload
+            file.write(header.removesuffix(_EMPTY_PAYLOAD))
+            file.write(_PAYLOAD_PREFIX.pack(_BIN_32, len(upload.payload)))
+            file.write(upload.payload)
+
+    def replace_used_labels(self, used: UsedLabels) -> None:
+        """Call this only after the stored update's verdict. It deletes the update's payload."""
+        if (record := self._read_newest_record()) is not None:
+            self._write_header(record.get_upload(), LabelOutcomes(used, used))
+            self._path.unlink(missing_ok=True)
+            sync_directory(self._data_dir)
+
+    def record_refusal(self, upload: Upload) -> None:
+        write_atomically(self._refusal_path, _compute_header_checksum(upload).encode())
+
+    def record_counted(self, upload: Upload, is_durable: bool) -> None:
+        """Keep the verdict, in case the coordinators cannot repeat it after a restart."""
+        content = _compute_header_checksum(upload).encode()
+        write_atomically(self._verdict_path, content, durable=is_durable)
+
+    def was_counted(self, upload: Upload) -> bool:
+        return self._is_marked(self._verdict_path, upload)
+
+    def read_upload(self) -> Upload | None:
+        """Return the stored update, or `None` if there is none or it is corrupt."""
+        record = self._read_file(self._path)
+        return record.get_upload() if record else None
+
+    def _write_header(self, upload: Upload, labels: LabelOutcomes) -> bytes:
+        used, next_used = labels
         record = _Record(
             format_version=1,
             round=upload.round,
@@ -129,28 +162,7 @@ class Outbox:
         record = msgspec.structs.replace(record, label_checksum=record.compute_label_checksum())
         header = msgspec.msgpack.encode(record)
         write_atomically(self._header_path, header, mode=0o600)
-        remove_obsolete_file(self._dropped_count_path)
-        remove_obsolete_file(self._position_path)  # the next write fsyncs its directory
-        with open_replacement(self._path, mode=0o600) as file:  # the encoder would copy the payload
-            file.write(header.removesuffix(_EMPTY_PAYLOAD))
-            file.write(_PAYLOAD_PREFIX.pack(_BIN_32, len(upload.payload)))
-            file.write(upload.payload)
-
-    def record_refusal(self, upload: Upload) -> None:
-        write_atomically(self._refusal_path, _compute_header_checksum(upload).encode())
-
-    def record_counted(self, upload: Upload, is_durable: bool) -> None:
-        """Keep the verdict, in case the coordinators cannot repeat it after a restart."""
-        content = _compute_header_checksum(upload).encode()
-        write_atomically(self._verdict_path, content, durable=is_durable)
-
-    def was_counted(self, upload: Upload) -> bool:
-        return self._is_marked(self._verdict_path, upload)
-
-    def read_upload(self) -> Upload | None:
-        """Return the stored update, or `None` if there is none or it is corrupt."""
-        record = self._read_file(self._path)
-        return record.get_upload() if record else None
+        return header
 
     def _is_marked(self, path: Path, upload: Upload) -> bool:
         with contextlib.suppress(OSError):

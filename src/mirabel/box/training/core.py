@@ -226,7 +226,7 @@ class TrainerCore:
     def _start_round(self, job: TrainingJob) -> None:
         model, weights = self._load_model_file(job.base)
         # A learner has forgotten the labels that were used, as before a restore undid their round.
-        has_regressed = self._started and job.used_labels.position < self._started[2].position
+        has_regressed = self._started and _has_regressed(self._started[2], job.used_labels)
         if self._learner is None or model is not self._model or has_regressed:
             self._model, self._learner = model, self._create_learner(model)
         self._replace_turn(None)
@@ -247,6 +247,12 @@ class TrainerCore:
             job.key, is_step_pending, job.focus.is_alarmed, next_used_labels, start
         )
         return Checkpoint(header, progress and learner.encode_progress(progress))
+
+
+def _has_regressed(previous: UsedLabels, used: UsedLabels) -> bool:
+    if used.position < previous.position:
+        return True
+    return bool(used.exceptions) and not previous.find_unused(used.list_exceptions()).all()
 
 
 def encode_snapshot(

@@ -1,0 +1,82 @@
+"""A second record of the label log's positions, so that a lost segment's labels can be counted.
+
+It is outside the log's directory, and has one file for each segment. No append waits for its fsync.
+"""
+
+import contextlib
+import os
+import struct
+from pathlib import Path
+
+from mirabel.box.storage.label_segments import get_segment_range, list_log_files
+from mirabel.common.files import sync_directory
+from mirabel.learning.training.unused_labels import UsedLabels
+
+_ENTRY = struct.Struct("<QH")  # the offset of a record's end, and its number of labels
+
+
+class LabelIndex:
+    """Only `remove_segment` raises `OSError`: the log must work without its index."""
+
+    def __init__(self, data_dir: Path) -> None:
+        self._directory = data_dir / "label_index"
+        self._descriptor: int | None = None
+
+    def open_segment(self, segment_name: str) -> None:
+        self.close()
+        with contextlib.suppress(OSError):
+            self._directory.mkdir(mode=0o700, exist_ok=True)
+            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+            self._descriptor = os.open(self._directory / segment_name, flags, 0o600)
+
+    def add_record(self, end_offset: int, row_count: int) -> None:
+        """Call this once the record is durable in the open segment."""
+        if self._descriptor is not None:
+            with contextlib.suppress(OSError):
+                if os.write(self._descriptor, _ENTRY.pack(end_offset, row_count)) < _ENTRY.size:
+                    self.close()  # later entries would be misaligned
+
+    def close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, None
+        if descriptor is not None:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+
+    def list_files(self) -> list[Path]:
+        with contextlib.suppress(OSError):
+            return list_log_files(self._directory)
+        return []
+
+    def read_segment_size(self, segment_name: str) -> int:
+        """Return the least size that the segment has had."""
+        return max((offset for offset, _ in self._read_entries(segment_name)), default=0)
+
+    def list_positions(self, start: int, stop: int) -> list[int]:
+        """Return those of the labels that were stored in the range `(start, stop)`."""
+        positions: list[int] = []
+        for path in self.list_files():
+            first, last = get_segment_range(path)
+            if first < stop and start < last:
+                for offset, row_count in self._read_entries(path.name):
+                    if start < (end := first + offset) <= min(stop, last):
+                        positions += range(end + 1 - row_count, end + 1)
+        return positions
+
+    def remove_used_segments(self, kept_names: set[str], used: UsedLabels) -> None:
+        """`kept_names` are the segments that the log still has."""
+        for path in self.list_files():
+            if path.name not in kept_names and not used.may_have_unused(*get_segment_range(path)):
+                with contextlib.suppress(OSError):
+                    path.unlink()
+
+    def remove_segment(self, segment_name: str) -> None:
+        """Remove it durably, so that the labels of a settled tombstone are not reported again."""
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            (self._directory / segment_name).unlink(missing_ok=True)
+            sync_directory(self._directory)
+
+    def _read_entries(self, segment_name: str) -> list[tuple[int, int]]:
+        with contextlib.suppress(OSError):
+            content = (self._directory / segment_name).read_bytes()
+            return list(_ENTRY.iter_unpack(content[: len(content) - len(content) % _ENTRY.size]))
+        return []

@@ -1,0 +1,108 @@
+"""The labels of rounds that a restore undoes count again, once, or are reported as dropped."""
+
+import random
+
+import pytest
+
+from mirabel.box.storage import update_history
+from mirabel.wire.boxes import UploadStatus
+from tests.box.agent.test_label_faults import FAULTS, count_labels
+from tests.support.label_life import run_faulty_box
+from tests.support.virtual_box import MODEL
+
+
+def take_backup(box):
+    return dict(box.coordinators.verdicts), set(box.judge.counted)
+
+
+def restore_backup(box, backup):
+    box.coordinators.replace_model(MODEL)
+    box.coordinators.verdicts, box.judge.counted = dict(backup[0]), set(backup[1])
+
+
+def test_labels_of_rounds_that_a_restore_undoes_train_again(tmp_path):
+    async def run_history(virtual_box):
+        for _ in range(2):
+            await count_labels(virtual_box)
+        coordinators = virtual_box.coordinators
+        coordinators.verdicts = dict.fromkeys(coordinators.verdicts, UploadStatus("absent"))
+        virtual_box.judge.counted.clear()
+        coordinators.replace_model(MODEL)
+
+    run_faulty_box(tmp_path, run_history)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_restores_lose_no_label_and_repeat_none(tmp_path, seed):
+    """A later restore may take a newer backup, whose rounds an earlier one had undone."""
+
+    async def run_history(box):
+        backups = [take_backup(box)]
+        for _ in range(14):
+            await box.post_labels(generator.choice([1, 4, 9]))
+            box.has_compute = generator.random() < 0.8
+            await box.run_round(generator.choice(["counted"] * 4 + ["rejected"]))
+            backups.append(take_backup(box))
+            if (draw := generator.random()) < 0.25:
+                restore_backup(box, generator.choice(backups))
+            elif draw < 0.35:
+                box.coordinators.replace_model(MODEL)
+            if generator.random() < 0.3:
+                await box.boot()
+
+    generator = random.Random(seed)
+    judge = run_faulty_box(tmp_path, run_history, seed)
+    assert (judge.reports, judge.repeated) == ({}, set())
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_fault_at_each_step_of_a_rewind_loses_no_label(tmp_path, fault):
+    async def run_history(box):
+        def choose_fault(step):
+            if step[0] == "agent" and step[1] in ("create", "fsync", "replace", "unlink"):
+                steps.append(step)
+                if len(steps) == step_number:
+                    return "kill_after" if box.cuts_power else fault
+            return None
+
+        await count_labels(box, 3)
+        backup = take_backup(box)
+        for _ in range(2):
+            await count_labels(box, 5)
+        restore_backup(box, backup)
+        box.cuts_power, box.disk.choose_fault = fault == "power_cut", choose_fault
+        box.has_compute = False
+        await box.run_round("absent")
+
+    for step_number in range(1, 11):
+        steps = []
+        (directory := tmp_path / str(step_number)).mkdir()
+        judge = run_faulty_box(directory, run_history, step_number)
+        assert len(steps) >= step_number
+        assert (len(judge.counted), judge.repeated) == (13, set())
+
+
+def test_undone_labels_that_the_log_has_evicted_are_reported(tmp_path):
+    async def run_history(box):
+        await count_labels(box)
+        backup = take_backup(box)
+        for _ in range(12):
+            await count_labels(box, 8)
+        restore_backup(box, backup)
+
+    judge = run_faulty_box(tmp_path, run_history, log_bytes_max=1 << 13)
+    assert 0 < judge.count_reported_labels() == 108 - len(judge.counted) < 96
+
+
+def test_backup_before_the_oldest_record_repeats_labels_and_says_so(tmp_path, monkeypatch):
+    async def run_history(box):
+        await count_labels(box, 3)
+        backup = take_backup(box)
+        for _ in range(4):
+            await count_labels(box, 5)
+        restore_backup(box, backup)
+
+    monkeypatch.setattr(update_history, "_ENTRY_COUNT_MAX", 3)
+    judge = run_faulty_box(tmp_path, run_history)
+    assert (len(judge.counted), len(judge.repeated), judge.reports) == (23, 3, {})
+    assert "label_use_unknown" in judge.events
