@@ -12,7 +12,9 @@ from mirabel.box.storage.label_segments import get_segment_range, list_log_files
 from mirabel.common.files import sync_directory
 from mirabel.learning.training.unused_labels import UsedLabels
 
-_ENTRY = struct.Struct("<QH")  # the offset of a record's end, and its number of labels
+# The offset of a record's end, and its number of labels. The first has a random id, and no label.
+_ENTRY = struct.Struct("<QH")
+_ID_BYTES = 6
 
 
 class LabelIndex:
@@ -28,6 +30,7 @@ class LabelIndex:
             self._directory.mkdir(mode=0o700, exist_ok=True)
             flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
             self._descriptor = os.open(self._directory / segment_name, flags, 0o600)
+        self.add_record(int.from_bytes(os.urandom(_ID_BYTES)), 0)
 
     def add_record(self, end_offset: int, row_count: int) -> None:
         """Call this once the record is durable in the open segment."""
@@ -49,7 +52,7 @@ class LabelIndex:
 
     def read_segment_size(self, segment_name: str) -> int:
         """Return the least size that the segment has had."""
-        return max((offset for offset, _ in self._read_entries(segment_name)), default=0)
+        return max((offset for offset, _ in self._read_entries(segment_name)[1:]), default=0)
 
     def list_positions(self, start: int, stop: int) -> list[int]:
         """Return those of the labels that were stored in the range `(start, stop)`."""
