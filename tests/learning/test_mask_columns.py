@@ -161,6 +161,10 @@ def test_trailing_commas_and_spaces_are_not_gaps(tmp_path):
         ("oui;non;non", "non;oui;non", "oui;non;non", "non", ""),
         ("FALSCH;FALSCH;WAHR", "WAHR", "FALSCH;WAHR"),
         ("n;n;y;n", "y;n", "n;y;n"),
+        ("ja;nein;nein", "nein;ja", "nein;unklar;ja"),
+        ("nein;ja;nein", "ja", "nein", "nein;nein;ja", "ja;ja"),
+        ("Não;Sim;Não", "Sim", "Não", "talvez;Sim"),
+        ("no;maybe;no", "yes", "no", "maybe;yes"),
     ],
 )
 def test_masks_in_words_of_different_lengths_do_not_become_class_names(tmp_path, cells):

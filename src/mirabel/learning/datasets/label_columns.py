@@ -32,6 +32,12 @@ from mirabel.learning.model.spec import (
 
 _MASK_VALUES = {"0": False, "1": True, "false": False, "true": True}
 _FLAGS = {*_MASK_VALUES, "yes", "no"}
+# Spreadsheets and forms write a mask's zero as one of these words, which name no class.
+_NEGATIONS = {
+    *("no", "nein", "non", "nee", "nej", "nei", "nie", "ne", "nem", "nu", "não", "nao", "нет"),
+    *("όχι", "否", "いいえ", "아니요", "off", "absent", "false", "falsch", "faux", "falso"),
+    *("onwaar", "falskt", "usann", "epätosi", "fałsz", "nepravda", "hamis", "ложь"),
+}
 # Below this many labels, a column of distinct values may still be a task.
 _IDENTIFIER_COLUMN_ROWS_MIN = 20
 
@@ -238,12 +244,15 @@ def _find_positional_cell(items: _Items, known_names: set[str], cells: Sequence[
         ("1", "0") in lists or any(SEPARATOR_PATTERN.fullmatch(cell.strip()[-1:]) for cell in items)
     )
     is_ragged_word_mask = _resembles_ragged_mask([items[cell] for cell in cells if items.get(cell)])
+    negations = _NEGATIONS - known_names
     for cell, values in items.items():
         distinct = set(values)
         has_repeat = len(distinct) < len(values)
         if len(values) > 1 and distinct <= _FLAGS:
             if has_repeat or has_only_pairs or is_ragged_mask or distinct != {"0", "1"}:
                 return cell
+        elif has_repeat and not distinct.isdisjoint(negations):
+            return cell
         elif has_one_length and not distinct <= known_names:
             is_swapped_pair = len(values) == len(lists) == 2 and (values[1], values[0]) in lists
             if has_repeat or is_swapped_pair:
