@@ -12,6 +12,17 @@
 round stays in float32. A gradient that is not finite causes the same switch, and costs at most that step. Both of the
 tester's modules then reached 100% (one run each).
 
-**Cost.** Such a module trains at the speed of float32. A finite result that bfloat16 makes imprecise is not detected.
+A finite result can be imprecise too: `(x + 300) - 300` rounds most of `x` away. So a round's first pass compares two rows with float32. A plain limit of 5% was tried first, but
+sound pretrained networks exceed it, and learn well. They are as sensitive to a camera's noise, so the error must also be four times the effect of noise in the inputs' lowest bit.
+The largest of 16 pairs of photographs, at 96 px, with noise of one level either way:
+
+| Network | Error by day, at night, in fog | Times the effect of noise |
+| --- | --- | --- |
+| ResNet-18 | 4%, 13%, 9% | 0.4, 0.2, 0.2 |
+| ResNet-50 | 8%, 26%, 23% | 0.7, 0.5, 0.4 |
+| MobileNetV3 | 17%, 50%, 46% | 1.6, 1.2, 1.3 |
+
+**Cost.** Such a module trains at the speed of float32. The comparison refused none of those networks in 288 trials. With ResNet-18 at 96 px it takes 0.1 to 0.2 s of a busy core,
+once a round for each kind of pass: with the batch's statistics, frozen, or in an alignment. Imprecision that only later rows of a round meet is not detected.
 
 **Test.** tests/learning/test_bfloat16_fallback.py, which forces bfloat16 on any CPU.

@@ -55,3 +55,43 @@ def test_pass_that_fails_in_bfloat16_runs_in_float32(monkeypatch, function):
     expected = run_pass(has_bfloat16=False)
     assert np.isfinite(expected).all()
     np.testing.assert_allclose(run_pass(has_bfloat16=True), expected, rtol=1e-3, atol=1e-5)
+
+
+class OffsetModule(torch.nn.Linear):
+    """bfloat16 has 8 significant bits, so the offset rounds most of the activations away."""
+
+    def forward(self, images):
+        return ((super().forward(images) + 300) - 300).mean((1, 2))
+
+
+def create_offset_backbone(spec):
+    return TorchBackbone(lambda: OffsetModule(5, 4), spec)
+
+
+def test_pass_that_is_imprecise_in_bfloat16_runs_in_float32(monkeypatch):
+    plain, data = Model(create_spec(f"{__name__}:create_offset_backbone")), create_frames(64, 1)
+    initial_weights = plain.initialize_weights(0)
+    model, weights, _ = anchor_model(plain, initial_weights, data, SCALES_POLICY.training)
+
+    def compute_features(has_bfloat16):
+        monkeypatch.setattr(torch_scales, "has_fast_bfloat16", lambda: has_bfloat16)
+        network = model.backbone.create_scaled_network(weights, model.anchoring)
+        return network.run_forward(
+            data.inputs, weights[scales.GAIN], weights[scales.SHIFT]
+        ).features
+
+    expected = compute_features(has_bfloat16=False)
+    error = np.linalg.norm(compute_features(has_bfloat16=True) - expected)
+    assert error / np.linalg.norm(expected) < 0.05
+
+
+@pytest.mark.parametrize("is_dark", [False, True])
+def test_ordinary_module_keeps_bfloat16(monkeypatch, is_dark):
+    monkeypatch.setattr(torch_scales, "has_fast_bfloat16", lambda: True)
+    plain, data = Model(create_spec()), create_frames(64, 1)
+    initial_weights = plain.initialize_weights(0)
+    model, weights, _ = anchor_model(plain, initial_weights, data, SCALES_POLICY.training)
+    network = model.backbone.create_scaled_network(weights, model.anchoring)
+    inputs = create_frames(16, 2, is_dark).inputs
+    network.run_forward(inputs, weights[scales.GAIN], weights[scales.SHIFT])
+    assert network._uses_bfloat16(inputs)

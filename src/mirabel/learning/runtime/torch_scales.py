@@ -46,6 +46,10 @@ _ARGUMENT_NAMES: dict[Any, tuple[str, ...]] = {
 _EPSILON = 1e-5  # added to a variance, unless the layer has its own
 _DEVIATION_MIN = 1e-6
 _MEASURED_BATCH_SIZE = 16
+_TRIAL_ROW_COUNT = 2
+# bfloat16 must exceed both limits to be refused: journal/bug-bfloat16-breaks-valid-modules.md.
+_BFLOAT16_ERROR_MAX = 0.05  # relative, of the features
+_BFLOAT16_NOISE_RATIO_MAX = 4.0  # of that error to the effect of noise in the inputs' lowest bit
 _CACHED_VALUE_COUNT = 1 << 17  # their float32 copies stay in the L2 cache
 
 
@@ -194,6 +198,7 @@ class TorchScaledNetwork:
         self._low_rank = LowRankKernels(anchoring.kernel_names, weights)
         self._is_optimized = True
         self._is_backward_checked = False
+        self._checked_modes: set[bool] = set()  # the values of `is_frozen` that passed the check
         self._kernels: dict[str, Any] = {}  # converted weights, by name
         self._normalizations: dict[int, tuple[Any, Any, float]] = {}  # by layer
 
@@ -217,8 +222,12 @@ class TorchScaledNetwork:
         if self._is_optimized:
             # Such as from `view` of a channels-last tensor, or the module's check of a dtype.
             with contextlib.suppress(Exception):
+                if is_frozen not in self._checked_modes and self._uses_bfloat16(inputs):
+                    self._check_precision(inputs[:_TRIAL_ROW_COUNT], gain, shift, is_frozen)
                 if not self._is_backward_checked and hook is None:
-                    trial = self._run_forward(inputs[:2], gain, shift, is_frozen, None)
+                    trial = self._run_forward(
+                        inputs[:_TRIAL_ROW_COUNT], gain, shift, is_frozen, None
+                    )
                     trial.backward(np.ones_like(trial.features))
                     self._is_backward_checked = True
                 result = self._run_forward(inputs, gain, shift, is_frozen, hook)
@@ -226,6 +235,31 @@ class TorchScaledNetwork:
                     return result
             self._disable_optimizations()
         return self._run_forward(inputs, gain, shift, is_frozen, hook)
+
+    def _uses_bfloat16(self, inputs: Array) -> bool:
+        return self._is_optimized and inputs.dtype == np.uint8 and has_fast_bfloat16()
+
+    def _check_precision(
+        self, inputs: Array, gain: FloatArray, shift: FloatArray, is_frozen: bool
+    ) -> None:
+        """Raise `ArithmeticError` if bfloat16 changes the features far more than noise does."""
+
+        def compute_features(rows: Array, is_optimized: bool) -> FloatArray:
+            self._is_optimized = is_optimized
+            try:
+                with torch.no_grad():
+                    return self._run_forward(rows, gain, shift, is_frozen, None).features
+            finally:
+                self._is_optimized = True
+
+        expected = compute_features(inputs, is_optimized=False)
+        error = np.linalg.norm(compute_features(inputs, is_optimized=True) - expected)
+        if error > _BFLOAT16_ERROR_MAX * np.linalg.norm(expected):
+            noisy = inputs ^ np.random.default_rng(0).integers(2, size=inputs.shape, dtype=np.uint8)
+            noise = np.linalg.norm(compute_features(noisy, is_optimized=False) - expected)
+            if error > _BFLOAT16_NOISE_RATIO_MAX * noise:
+                raise ArithmeticError(f"bfloat16 changes the features by {error:g}")
+        self._checked_modes.add(is_frozen)
 
     def _disable_optimizations(self) -> None:
         self._is_optimized, self._kernels = False, {}
@@ -255,7 +289,7 @@ class TorchScaledNetwork:
         mean, deviation = anchor_mean.clone(), anchor_deviation.clone()
         columns = (anchor_deviation * (1 + leaves[0]), anchor_mean + anchor_deviation * leaves[1])
         parts = [column.split(self._sizes) for column in (*columns, mean, deviation) if self._sizes]
-        use_bfloat16 = self._is_optimized and inputs.dtype == np.uint8 and has_fast_bfloat16()
+        use_bfloat16 = self._uses_bfloat16(inputs)
 
         def run_call(call: _Call) -> Any:
             index = indices.get(id(call.get_argument("weight")))
