@@ -1,0 +1,14 @@
+# State in a closure or a global let one request change later answers
+
+**Found by.** It was a known issue with an expected failure.
+
+**Symptom.** A module that PyTorch serves added an offset that a very bright row had raised. Every later answer had it.
+
+**Cause.** The reset before each pass covered only what the module's attributes reach. Probes refuse global state, but only on the branches that they take.
+
+**Fix.** The names in the code of `forward`, and of what it calls, lead to its globals, closures, default arguments and class attributes. Each pass's writes to them are undone. All variants
+share them, so after the first write passes take turns, and a pass that overlapped that write is repeated. Locking from the start was rejected: a new version's first passes would delay requests.
+
+**Cost.** With ResNet-18, 2 ms at each load and 7 us a pass, and nothing for a module that ONNX Runtime serves. Global arrays that the code names are kept twice. State inside a library's object, an iterator or a file is not reset.
+
+**Test.** tests/learning/test_global_state.py.
