@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import gc
+import queue
 import time
 import weakref
 
@@ -226,18 +227,19 @@ def test_threads_never_share_the_cache_of_a_module_that_pytorch_serves(monkeypat
             result = CachedTensor.adapt(self, values + self.alias)
             cache = self.cache
             time.sleep(0.005)  # another thread would reset the cache now
-            cache_states.append((was_filled, self.cache is cache))
+            cache_states.put((was_filled, self.cache is cache))
             return result
 
-    cache_states = []
+    cache_states = queue.SimpleQueue()  # a write to a list would be undone after each pass
     monkeypatch.setitem(globals(), "CachedAlias", CachedAlias)
     model = load_model(CachedAlias)
     model.prepare(model.initialize_weights(0))
     prepared = model.prepare(draw_weights(model, 1))
-    cache_states.clear()
+    while not cache_states.empty():
+        cache_states.get()
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         list(pool.map(prepared.compute_features, [INPUTS] * 8))
-    assert cache_states == [(False, True)] * 8
+    assert [cache_states.get() for _ in range(cache_states.qsize())] == [(False, True)] * 8
 
 
 def test_the_probe_keeps_its_contrast_after_a_filter():
