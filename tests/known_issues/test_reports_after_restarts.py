@@ -4,43 +4,19 @@ import contextlib
 import time
 
 import msgspec
-import pytest
 
-from mirabel.box.agent import main
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.storage.outdated_state import OutdatedState
 from mirabel.learning.model.spec import TaskSpec
 from tests.box.agent.conftest import box, fleet  # noqa: F401
 from tests.coordinator.api.test_publishing import run_command
-from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.coordinator.test_outdated_state import store_gate_data_as_0_2_0
 from tests.support.clusters import SMALL_SPEC
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
 from tests.support.learning import create_data, serve_examples
-from tests.support.virtual_box import create_box, run_phases, run_round
 from tests.support.waiting import wait_until_async
-
-
-@mark_known_issue("a box lists only the cameras that have sent a request since its boot")
-def test_dead_camera_is_still_absent_after_a_reboot(tmp_path):
-    async def record_states(virtual_box):
-        for _ in range(2):  # `front` keeps sending
-            await run_round(virtual_box)
-        report = main.Reporter.call_args.args[1](virtual_box.state.read_demand(1))
-        states.append({item.id: item.state for item in report.drift.cameras})
-
-    async def send_last_frame(virtual_box):
-        virtual_box.state.cameras.record_request("door", (0,), time.monotonic())
-
-    states = []
-    with create_box(tmp_path, 0, 1 << 20) as virtual_box:
-        reboot = type(virtual_box).boot
-        run_phases(virtual_box, send_last_frame, record_states, reboot, record_states)
-    if states[0] != {"front": "ok", "door": "absent"}:
-        pytest.fail(f"states before the reboot = {states[0]}")
-    assert states[1] == states[0]
 
 
 @mark_known_issue("a box keeps the counts of the live error only in memory")
@@ -56,16 +32,6 @@ async def test_labels_that_a_box_had_not_reported_reach_the_live_error_after_a_r
     await box.boot()
     await box.wait_for_requests("/v1/reports", 3)
     assert sum(sum(item.labelled) for item in fleet.reports[-1].earlier_counts) == 5
-
-
-@mark_known_issue("boot ids have no order, so the last report to arrive is the newest")
-def test_delayed_report_of_an_earlier_boot_does_not_replace_the_newest():
-    replica = MonitoredFleet()
-    replica.send_status()
-    for boot_id, uptime_s, version in ((1, 500, 4), (2, 10, 5), (1, 510, 4)):
-        replica.send_report("box-0", uptime_s, version, boot_id)
-    report, _ = replica.monitor.get_last_report("box-0")
-    assert report.serving_version == 5
 
 
 @mark_known_issue("only the next round's manifest shows which release stored the gate's data")

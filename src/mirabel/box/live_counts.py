@@ -12,7 +12,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
-from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
+from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.wire.boxes import EarlierModelCounts, Report
 
@@ -121,8 +121,9 @@ class LiveCountLedger:
     def _update_entries(self, totals: dict[ModelKey, Counts], serving_key: ModelKey) -> None:
         keys = sorted(totals, key=lambda key: (key != serving_key, key))
         entries = self._entries = {key: self._entries.get(key) or _Entry() for key in keys}
+        served_keys = serving_key, (serving_key[0], STABLE)  # cameras with no drift use the latter
         for key, entry in entries.items():
-            if entry.acknowledgement_count >= ACKNOWLEDGEMENT_COUNT and key != serving_key:
+            if entry.acknowledgement_count >= ACKNOWLEDGEMENT_COUNT and key not in served_keys:
                 entry.retired, entry.acknowledgement_count = entry.reported, 0
         listed = [key for key in keys if entries[key].is_listed]
         changed = [key for key in keys if totals[key] != entries[key].reported]

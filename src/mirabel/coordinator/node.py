@@ -528,7 +528,9 @@ class Node:
                 for key in catalog.manifests[-ROUND_COUNT_MAX:]:
                     last = self.monitor.last_manifest
                     if last is None or key.round > last.round:
-                        self.monitor.observe_manifest(await archive.read_manifest(key))
+                        self.monitor.observe_manifest(
+                            await archive.read_manifest(key), view.last_decision
+                        )
             await view.wait_for_change(head, 5.0)
 
     def _create_replica(self) -> Replica:

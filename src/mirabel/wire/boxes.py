@@ -66,11 +66,14 @@ class Witness(Message, frozen=True, array_like=True):
 
 
 CameraState = Literal["ok", "drifted", "frozen", "blank", "corrupt", "absent"]
+# Its name, or the index of its route as in `learning.variants.cameras`.
+CameraId = (
+    Annotated[PrintableText, msgspec.Meta(max_length=CAMERA_NAME_LENGTH_MAX)] | NonNegativeInt
+)
 
 
 class CameraStatus(Message, frozen=True, array_like=True):
-    # Its name, or the index of its route as in `learning.variants.cameras`.
-    id: Annotated[PrintableText, msgspec.Meta(max_length=CAMERA_NAME_LENGTH_MAX)] | NonNegativeInt
+    id: CameraId
     state: CameraState
     variant: NonNegativeInt
 

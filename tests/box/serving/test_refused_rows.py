@@ -77,3 +77,17 @@ def test_raw_or_invalid_request_counts_as_one_row():
     assert count_refused_rows(BODY, is_compressed=True) == 1
     for row_count in (0, -1, 257, 10**30):
         assert count_refused_rows(encode_body(shape=[row_count])) == 1
+
+
+def test_early_refusal_of_all_tasks_counts_only_the_requested_outputs(tmp_path):
+    tensor = {"name": "image", "datatype": "UINT8", "shape": [8, 28, 28], "data": DATA}
+    document = {"inputs": [tensor], "outputs": [{"name": f"{SPEC.task_names[0]}.label"}]}
+    request = encode_request("/v2/models/_all/infer", json.dumps(document).encode())
+    with run_server_process(tmp_path, deadline_ms=2000) as server:
+        client = server.connect()
+        client.send_request(request)
+        with server.pause(1.55):
+            client.socket.sendall(request)
+        client.read_reply()
+        offered = list(server.shared_state.offered[: len(SPEC.tasks)])
+    assert offered == [16] + [0] * (len(SPEC.tasks) - 1)

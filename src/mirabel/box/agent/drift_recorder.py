@@ -3,6 +3,7 @@
 import logging
 import zlib
 
+from mirabel.box.agent.camera_history import FORGETTING_TIMEOUT_S, Absences, CameraHistory
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.variants.camera_monitor import TICK_FRAME_COUNT_MAX
 from mirabel.learning.variants.selection import SWITCH_REASONS, VariantSelector
@@ -10,11 +11,12 @@ from mirabel.wire.boxes import CameraState, CameraStatus, DriftStatus
 
 logger = logging.getLogger(__name__)
 
-_FORGETTING_TIMEOUT_S = 86_400.0  # a camera that is absent for longer is no longer reported
-
 
 class DriftRecorder:
-    def __init__(self, selector: VariantSelector, shared_state: SharedState) -> None:
+    def __init__(
+        self, selector: VariantSelector, shared_state: SharedState, history: CameraHistory
+    ) -> None:
+        self._history = history
         self._selector = selector
         self._shared_state = shared_state
         self._alarm_times_s: dict[int, float] = {}  # by task: when its alarm began
@@ -24,6 +26,7 @@ class DriftRecorder:
     def observe_cameras(self, now_s: float) -> None:
         """Call this once per tick."""
         table, inputs, states = self._shared_state.cameras, self._selector.inputs, {}
+        absences: Absences = {}
         for index, name, task_mask, requested_at_s, failed_at_s in table.list_cameras():
             camera = inputs.open_camera(index, name)
             camera.monitor.task_mask = task_mask
@@ -31,9 +34,11 @@ class DriftRecorder:
             if len(frames):
                 self._selector.observe_frames(index, times_s, frames)
             camera.monitor.record_requests(requested_at_s, failed_at_s)
-            if now_s < requested_at_s + _FORGETTING_TIMEOUT_S:
-                states[index] = self._camera_states.get(index, "ok")
+            if now_s < requested_at_s + FORGETTING_TIMEOUT_S:
+                states[index] = state = self._camera_states.get(index, "ok")
+                absences[name or index] = now_s - requested_at_s if state == "absent" else None
         self._camera_states = states
+        self._history.observe_cameras(absences, now_s)
 
     def record_changes(self, now_s: float) -> None:
         selector, state = self._selector, self._shared_state
@@ -85,6 +90,7 @@ class DriftRecorder:
             )
             for index, item in self._camera_states.items()
         )
+        cameras += tuple(CameraStatus(key, "absent", 0) for key in self._history.absent_ids)
         return DriftStatus(
             tuple(sorted(selector.task_indices)),
             state.alarm_count[0],

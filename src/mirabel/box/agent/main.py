@@ -14,6 +14,7 @@ from typing import Any
 
 from mirabel import __version__
 from mirabel.box.agent.byte_budget import ByteBudget, Priority
+from mirabel.box.agent.camera_history import CameraHistory
 from mirabel.box.agent.concurrency import DiskThread, Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.drift_recorder import DriftRecorder
@@ -73,7 +74,10 @@ class Agent:
         self._observed_label_count = 0
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._selector = self._installer.planner.selector
-        self._drift = DriftRecorder(self._selector, context.shared_state)
+        self._cameras = CameraHistory(
+            config.data_dir, lambda: context.shared_state.get_last_swap().version > 0
+        )
+        self._drift = DriftRecorder(self._selector, context.shared_state, self._cameras)
         self._labels = LabelObserver(self._selector, context.shared_state)
         self._reviewer = LabelReviewer(context, self._selector, self._machine, self._flush_state)
         self._flush_time_s = 0.0
@@ -95,6 +99,7 @@ class Agent:
         self._tasks.create_task(self._labels.run(self._flush_state))
         self._tasks.create_task(self._swaps.sync_periodically(self._context.disk))
         self._tasks.create_task(self._save_usage_on_signal())
+        self._tasks.create_task(self._cameras.save_on_change(self._context.disk))
         if self._context.config.server.stored_frames is not None:
             self._tasks.create_task(self._read_coordinator_clock())
         interval_s = self._tick_interval_s

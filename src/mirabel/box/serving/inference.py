@@ -174,14 +174,18 @@ class InferenceEndpoint:
 
     def _refuse_undecoded(self, reason: str, request: _UndecodedRequest) -> bytes:
         route, connection, decoder, body, arrival_s = request
-        row_count, timeout_s = find_fields(body, route.json_bytes, route.head.is_compressed)
+        tasks = decoder.task_indices
+        row_count, timeout_s, output_names = find_fields(
+            body, route.json_bytes, route.head.is_compressed, len(tasks) > 1
+        )
         if row_count is None:  # decompressing all of it would cost as much as an answer
             row_count = decoder.compressed_row_count if route.head.is_compressed else 1
         if not 1 <= row_count <= self.row_count_max:
             row_count = 1
-        tasks = decoder.task_indices
         if len(tasks) == 1:  # otherwise its outputs select the tasks, and so their deadline
             timeout_s = self._defaults.get_timeout_s((route.model_name,), timeout_s)
+        elif output_names:
+            tasks = decoder.find_output_tasks(output_names) or tasks
         self._engine.count_refusal(reason, tasks, row_count)
         return self._create_refusal(reason, connection, arrival_s, tasks, row_count, timeout_s)
 

@@ -228,6 +228,11 @@ class RequestDecoder:
         tensor = _Input(spec.input_name, (1, *spec.input_shape), spec.input_datatype, parameters)
         return Request((tensor,), parameters=_RequestParameters(binary_data_output=True))
 
+    def find_output_tasks(self, names: list[bytes]) -> tuple[int, ...]:
+        """Return the tasks of those outputs that exist."""
+        outputs = (self._outputs.get(name.decode(errors="replace")) for name in set(names))
+        return tuple(sorted({item.task_index for item in outputs if item}))
+
     def selects_all_tasks(self, request: Request) -> bool:
         """Return whether `request` would also be for a task that is added later."""
         return self.model_name == ALL_TASKS and not request.outputs

@@ -36,6 +36,7 @@ from mirabel.coordinator.monitoring.telemetry import (
     FleetTelemetry,
     Indices,
     Mask,
+    NewestRow,
     Usage,
     count_values,
 )
@@ -110,7 +111,7 @@ class FleetMonitor:
         self.live_errors = LiveErrors(_TREND_ROUND_COUNT * fleet.round_period_s)
         self.canary = CanaryWatch(self.telemetry, fleet.round_period_s)
         self.last_ready_s: float | None = None
-        self._active_s = math.inf
+        self._active_s, self._outage_end_s = math.inf, -math.inf
         self.stopped_s: float | None = None  # when the previous process saved its reports
         self.replicas: dict[str, ReplicaStatus | None] = {}
         self.samples: deque[FleetSample] = deque(maxlen=SAMPLE_COUNT_MAX)
@@ -137,15 +138,23 @@ class FleetMonitor:
         telemetry, now_s, roster_reports = self.telemetry, self.clock(), list[Report]()
         self._record_activity(now_s)
         is_continued, parts, reports = telemetry.find_continuations(batch), [batch], []
+        newest_rows: list[NewestRow] = []
         if not is_continued.all():
             reports = normalize_valid_reports(batch.contents[~is_continued])
-            parts = [batch.select_rows(is_continued), telemetry.measure_reports(reports, now_s)]
+            measured, newest_rows = telemetry.measure_reports(reports, now_s)
+            parts = [batch.select_rows(is_continued), measured]
         for part in parts:
             if len(part.rows):
                 contents = part.contents[telemetry.add_batch(part, now_s)]
                 roster_reports += (item.report for item in normalize_valid_reports(contents))
                 self.live_errors.add_labels(part.labels[:, 1:], self.get_version())
-        return [item.report for item in reports], roster_reports
+        for row in newest_rows:
+            telemetry.restore_newest_boot(row, now_s)
+            roster_reports.append(row.received.report)
+        # Two boxes with one id must be seen to alternate, and a reboot's delayed reports must not.
+        reports += (row.received for row in newest_rows if row.order == "concurrent")
+        ended_ids = {row.received.report.box_id for row in newest_rows if row.order == "ended"}
+        return [x.report for x in reports if x.report.box_id not in ended_ids], roster_reports
 
     @property
     def takes_reports(self) -> bool:
@@ -155,11 +164,20 @@ class FleetMonitor:
         if task_count != self.telemetry.settings.task_count:
             self.telemetry.set_settings(replace(self.telemetry.settings, task_count=task_count))
 
-    def observe_manifest(self, manifest: Manifest) -> None:
-        """Record a decided round. Pass rounds in ascending order; a repeat is ignored."""
+    def observe_manifest(
+        self, manifest: Manifest, decision: tuple[int, float] | None = None
+    ) -> None:
+        """Record a decided round. Pass rounds in ascending order; a repeat is ignored.
+
+        `decision` is as `HeadView.last_decision`. A manifest's delay ends before its replication.
+        """
         if self.last_manifest is not None and manifest.round <= self.last_manifest.round:
             return
-        self.last_manifest = manifest
+        self.last_manifest, delay_s = manifest, manifest.commit_delay_s
+        # A replica that was away has heard of the decision late.
+        if decision and decision[0] == manifest.round and self.takes_reports:
+            is_timely = self.clock() - decision[1] > self._outage_end_s
+            delay_s = max(delay_s, decision[1]) if is_timely else delay_s
         if manifest.round >= self.first_round:
             self.round_counts[manifest.status] += 1
             reasons = manifest.absent.keys() - {"revoked"}
@@ -185,7 +203,7 @@ class FleetMonitor:
                 update_count=len(manifest.updates),
                 rejected_count=len(manifest.rejected),
                 task_weights=manifest.task_weights,
-                commit_delay_s=manifest.commit_delay_s,
+                commit_delay_s=delay_s,
                 decided_s=self._convert_decision_time(manifest),
                 absent_count=sum(
                     manifest.absent_counts.values() or map(len, manifest.absent.values())
@@ -240,6 +258,7 @@ class FleetMonitor:
         for start_s in (self.last_ready_s, self.stopped_s):
             if start_s is not None and now_s - start_s > _OUTAGE_MIN_S:
                 self.telemetry.record_outage(start_s, now_s)
+                self._outage_end_s = now_s
         if not self.takes_reports:
             self.gateways.restart_timeouts()
         self.last_ready_s, self.stopped_s = now_s, None

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from mirabel.coordinator.monitoring.boots import BootOrder, BootTable
 from mirabel.coordinator.monitoring.report_batches import (
     BOX_COUNTER_COUNT,
     NO_BASELINE,
@@ -43,7 +44,6 @@ SILENCE_INTERVAL_COUNT = 2.5
 SILENCE_MIN_S = 5.0
 LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
-EARLIER_BOOT_COUNT_MAX = 3  # for each box, whose last reports are kept
 RESULT_COUNT_MAX = 4096  # of distinct upload results, which boxes choose
 UNKNOWN_BOOT_ID = 2**63 - 1  # marks a report whose counters are no baseline for the next one
 
@@ -57,6 +57,7 @@ _RECORD = np.dtype(
         ("previous_result", "u4"),  # of the round before `upload_round`
         ("received_s", "f8"),
         ("demand_received_s", "f8"),  # the same by the `ExpiryClock`
+        ("delay_s", "f8"),  # of that report, beyond the least of its boot's
         ("peer_received_s", "f8"),  # of the newest report that a peer is known to have
         ("last_late_s", "f8"),  # when a report last raised `late_count`
         ("polled_usage", "f8", BOX_COUNTER_COUNT),  # since the last report with new demand counters
@@ -85,6 +86,18 @@ class Usage:
     wrong: Vector
 
 
+@dataclass(frozen=True, slots=True)
+class NewestRow:
+    """A copy of a box's row, from before a report of one of its earlier boots."""
+
+    index: int
+    received: ReceivedReport
+    order: BootOrder  # of that boot
+    record: Table
+    rates: Vector
+    held_demand: Vector
+
+
 class FleetTelemetry:
     """Accepts reports that are late, repeated, reordered or lost."""
 
@@ -103,8 +116,9 @@ class FleetTelemetry:
         self._totals = np.zeros(settings.usage_width)
         self._demand = np.zeros((DEMAND_FIELD_COUNT, settings.task_count))
         self._expiry_clock = ExpiryClock(settings.controller)
-        # By box id and boot id. Boot ids have no order, and a report can arrive after a reboot.
-        self._earlier_boots: dict[str, dict[int, ReceivedReport]] = {}
+        self._boots = BootTable()
+        # By box id: the held demand of a second box with that id, and its time by the clock above.
+        self._concurrent_demand: dict[str, tuple[float, Vector]] = {}
         self._result_names: dict[int, str] = {}
         self._new_box_ids: list[str] = []
         self._alarms: list[tuple[str, bool]] = []
@@ -152,6 +166,7 @@ class FleetTelemetry:
         self._model_counts = create_counts(len(rates), task_count)
         self._held_demand = np.zeros((len(rates), HELD_FIELD_COUNT * task_count))
         self._demand = np.zeros((DEMAND_FIELD_COUNT, task_count))
+        self._concurrent_demand.clear()
 
     def widen_model_counts(self, task_count: int) -> None:
         """Make room for the tasks that only a canary has."""
@@ -216,23 +231,44 @@ class FleetTelemetry:
         is_equal &= (baselines != NO_BASELINE) & has_same_tasks
         return is_equal
 
-    def measure_reports(self, reports: Iterable[ReceivedReport], now_s: float) -> ReportBatch:
-        """Compute rows against this table, for `add_batch`. Omit a report that is out of date."""
-        rows = []
+    def measure_reports(
+        self, reports: Iterable[ReceivedReport], now_s: float
+    ) -> tuple[ReportBatch, list[NewestRow]]:
+        """Compute rows against this table, for `add_batch`. Omit a report that is out of date.
+
+        Also return what the reports of earlier boots will overwrite, for `restore_newest_boot`.
+        """
+        rows, newest_rows = [], []
         for received in reports:
             report = received.report
             (index,) = self.add_boxes([report.box_id])
             last = self.get_report(index) if self._contents[index] else None
             baseline = ReceivedReport(last, self._contents[index]) if last else None
             if baseline and baseline.report.demand.boot_id != report.demand.boot_id:
-                baseline = self._switch_boot(baseline, report)
+                if newest := self._switch_boot(index, baseline, report, now_s):
+                    newest_rows.append(newest)
+                baseline = self._boots.get_baseline(report)
             if baseline is None or not is_older(report, baseline.report):
                 # The box booted after this replica started, or after its last report.
                 is_new_boot = now_s - report.demand.uptime_s >= self._started_s or (
                     last is not None and last.demand.boot_id != UNKNOWN_BOOT_ID
                 )
                 rows.append(measure_report(received, baseline, self.settings, is_new_boot))
-        return create_batch(rows, self.settings)
+        return create_batch(rows, self.settings), newest_rows
+
+    def restore_newest_boot(self, row: NewestRow, now_s: float) -> None:
+        """An earlier boot's counts have been added. The box's status is again its newest boot's."""
+        box_id, index = row.received.report.box_id, row.index
+        if (report := self.get_report(index)) is not None:
+            self._boots.add_report(ReceivedReport(report, self._contents[index]), now_s)
+        if row.order == "concurrent":
+            time_s = self._expiry_clock.get_time_s(now_s)
+            self._concurrent_demand[box_id] = (time_s, self._held_demand[index].copy())
+        row.record["last_late_s"] = self._records["last_late_s"][index]
+        self._records[index], self._contents[index] = row.record, row.received.content
+        self._rates[index] = row.rates
+        self._replace_held_demand(index, row.held_demand)
+        self._alarms.append((box_id, bool(row.record["status"]["has_alarm"])))
 
     def add_batch(self, batch: ReportBatch, now_s: float) -> Mask:
         """Return the rows whose box is on the roster, or has just left it."""
@@ -262,6 +298,12 @@ class FleetTelemetry:
         concerns_roster: Mask = statuses["is_on_roster"] | previous["is_on_roster"]
         records["is_active"], records["is_inactive"] = True, False
         records["is_silent_on_peer"] = False
+        mask = rows["baseline"] != NO_BASELINE
+        delays_s = (records["delay_s"] + now_s - records["received_s"])[mask] - rows["elapsed_s"][
+            mask
+        ]
+        records["delay_s"] = 0
+        records["delay_s"][mask] = np.maximum(delays_s, 0)
         records["demand_received_s"] = self._expiry_clock.record_report(now_s)
         self._store_rows(indices, records, batch, now_s)
         return concerns_roster
@@ -294,12 +336,17 @@ class FleetTelemetry:
         """Return the sum of `measure_demand`: the held fields, and the others' new counts."""
         demand = self._demand.copy()
         self._demand[HELD_FIELD_COUNT:] = 0
+        for _, held in self._concurrent_demand.values():
+            demand[:HELD_FIELD_COUNT] += held.reshape(HELD_FIELD_COUNT, -1)
         return demand
 
     def expire_boxes(self, now_s: float) -> None:
         ages_s, held = now_s - self.records["received_s"], self._held_demand[: len(self.indices)]
         expired_s = self._expiry_clock.get_time_s(now_s) - self.settings.controller.expiry_s
         held[self.records["demand_received_s"] <= expired_s] = 0
+        self._concurrent_demand = {
+            key: item for key, item in self._concurrent_demand.items() if item[0] > expired_s
+        }
         self._demand[:HELD_FIELD_COUNT] = held.sum(axis=0).reshape(HELD_FIELD_COUNT, -1)
         if (is_old := self.has_reported & (ages_s >= RETENTION_S)).any():
             registered = self.records[is_old][["is_registered", "is_revoked"]].tolist()
@@ -307,7 +354,7 @@ class FleetTelemetry:
             self._rebuild_columns(indices, len(self._records))
             self.indices = {key: index for index, key in enumerate(self._box_ids[: len(indices)])}
             for box_id, (is_registered, is_revoked) in zip(old_ids, registered, strict=True):
-                self._earlier_boots.pop(box_id, None)
+                self._boots.remove_box(box_id)
                 if is_registered:
                     self.register_box(box_id, is_revoked)
 
@@ -364,15 +411,30 @@ class FleetTelemetry:
     def _follows_outage(self, now_s: float) -> bool:
         return now_s - self._outage_end_s <= self._silence_s
 
-    def _switch_boot(self, last: ReceivedReport, report: Report) -> ReceivedReport | None:
-        """Keep `last` as a baseline, and return that of the boot which sent `report`."""
-        boots = self._earlier_boots.setdefault(report.box_id, {})
-        baseline = boots.get(report.demand.boot_id)
-        boots.pop(last.report.demand.boot_id, None)
-        boots[last.report.demand.boot_id] = last
-        if len(boots) > EARLIER_BOOT_COUNT_MAX + 1:
-            del boots[next(iter(boots))]
-        return baseline
+    def _switch_boot(
+        self, index: int, last: ReceivedReport, report: Report, now_s: float
+    ) -> NewestRow | None:
+        """Keep `last` as a baseline. Return the box's row, unless `report` is to replace it."""
+        received_s = float(self._records["received_s"][index])
+        order: BootOrder = "newer"
+        if now_s - received_s <= self._overdue_s and last.report.demand.boot_id != UNKNOWN_BOOT_ID:
+            started_s = received_s - last.report.demand.uptime_s
+            order = self._boots.compare_boots(report, now_s, started_s)
+        self._boots.add_report(last, received_s - self._records["delay_s"][index])
+        if order == "newer":
+            self._concurrent_demand.pop(report.box_id, None)
+            return None
+        columns = (self._records, self._rates, self._held_demand)
+        row = NewestRow(index, last, order, *(x[index].copy() for x in columns))
+        # A report with no new sample leaves the held demand as it is, so that must be its boot's.
+        _, held = self._concurrent_demand.get(report.box_id, (0, np.zeros_like(row.held_demand)))
+        self._replace_held_demand(index, held)
+        return row
+
+    def _replace_held_demand(self, index: int, held: Vector) -> None:
+        change = held - self._held_demand[index]
+        self._demand[:HELD_FIELD_COUNT] += change.reshape(HELD_FIELD_COUNT, -1)
+        self._held_demand[index] = held
 
     def _add_demand(self, indices: Indices, demand: Vector) -> None:
         sums, held_width = demand.sum(axis=0), self._held_demand.shape[1]

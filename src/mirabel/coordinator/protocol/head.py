@@ -25,6 +25,8 @@ class HeadView:
         self.head: Head | None = None
         self._deadline = self._observed_at = 0.0
         self._changed = asyncio.Event()
+        # The last round that this replica saw open and then decided, and how long after its end.
+        self.last_decision: tuple[int, float] | None = None
         # It may move a new head's deadline before any waiter reads that.
         self.on_new_head: Callable[[], None] = lambda: None
 
@@ -50,6 +52,8 @@ class HeadView:
         now = asyncio.get_running_loop().time()
         deadline = now + (head.remaining_s if remaining_s is None else remaining_s)
         if self.head is None or head.sequence > self.head.sequence:
+            if self.head is not None and head.round == self.head.round + 1:
+                self.last_decision = (self.head.round, -self.get_remaining_s())
             self.head = head
             self._deadline, self._observed_at = deadline, now
             self.on_new_head()
