@@ -1,7 +1,6 @@
 """Labels that a restore, an old disk or a deletion loses or repeats, and boots that never serve."""
 
 import json
-import shutil
 
 import safetensors.numpy
 
@@ -9,24 +8,8 @@ from mirabel.box.storage.task_history import TaskHistory
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
 from mirabel.learning.model.spec import TaskSpec
 from tests.box.agent.conftest import box, fleet  # noqa: F401
-from tests.box.agent.test_label_faults import count_labels
 from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
 from tests.support.known_issues import mark_known_issue
-from tests.support.label_life import run_faulty_box
-
-
-@mark_known_issue("only the box records which of its labels have counted")
-def test_labels_of_an_old_disk_count_once(tmp_path):
-    async def run_history(virtual_box):
-        await virtual_box.post_labels(12)
-        shutil.copytree(data_dir := virtual_box.config.data_dir, tmp_path / "copy")
-        await count_labels(virtual_box)
-        await virtual_box.stop()
-        shutil.rmtree(data_dir)
-        shutil.copytree(tmp_path / "copy", data_dir)
-        await virtual_box.boot()
-
-    run_faulty_box(tmp_path, run_history)
 
 
 @mark_known_issue("a class with no name is known only by its index")

@@ -26,7 +26,7 @@ from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.trainer import Trainer
 from mirabel.common.files import compute_digest
-from mirabel.learning.exchange.updates import inspect_update
+from mirabel.learning.exchange.updates import inspect_update, read_record
 from mirabel.learning.exchange.variants import ModelPointer, VariantPointer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
@@ -36,7 +36,7 @@ from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.scheduling.meter import IdleAccount
-from mirabel.wire.boxes import Directive, UploadStatus
+from mirabel.wire.boxes import CountedLabels, Directive, UploadStatus
 from mirabel.wire.client import UnavailableError
 from mirabel.wire.fleet import FleetSettings
 from tests.support.learning import load_small_model
@@ -113,6 +113,12 @@ class Coordinators:
         if not self.is_connected or upload.round >= self.round:
             raise UnavailableError("no verdict")
         return self.verdicts.get(upload.round, UploadStatus("absent"))
+
+    async def read_counted_labels(self, after_round):
+        verdicts = self.verdicts.items()
+        rounds = [key for key, item in verdicts if key > after_round and item.state == "counted"]
+        marks = [x for key in rounds for x in read_record(self.uploads[key].payload).label_marks]
+        return CountedLabels(max(rounds, default=0), tuple(marks))
 
     def measure_upload_s(self):
         return 0.01

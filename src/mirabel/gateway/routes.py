@@ -59,6 +59,7 @@ class ProcessRoutes:
             for path, handler in (
                 ("/v1/model", self._get_current_model),
                 ("/v1/versions/{version}", self._relay_for_box),
+                ("/v1/label-marks/{round}", self._relay_for_box),
                 ("/v1/{kind:models|deltas}/{digest}", self._get_file),
                 (UPLOAD_PATH, self._get_upload_status),
             )

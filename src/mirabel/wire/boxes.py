@@ -9,6 +9,7 @@ Every request carries `Authorization: Bearer <credential>`. Bodies are JSON unle
     GET  /v1/deltas/{digest}             bytes that rebuild model `digest` from its base; Range
     PUT  /v1/rounds/{round}/updates/{box_id}    update bytes -> UploadStatus or Receipt
     GET  /v1/rounds/{round}/updates/{box_id}    UploadStatus
+    GET  /v1/label-marks/{round}         CountedLabels, of the caller's updates after that round
     GET  /v1/health                      Health; it needs no credential
 
 A PUT carries `DIGEST_HEADER` and `BASE_VERSION_HEADER`. It gets its `Receipt` only once its round
@@ -33,6 +34,7 @@ from mirabel.common.structs import (
     NonNegativeInt,
     PrintableText,
 )
+from mirabel.learning.exchange.updates import LabelMark
 from mirabel.learning.exchange.variants import ModelPointer as ModelPointer
 from mirabel.learning.exchange.variants import VariantPointer as VariantPointer
 from mirabel.learning.model.spec import TASK_COUNT_MAX
@@ -195,6 +197,11 @@ class UploadStatus(Message, frozen=True):
     digest: Digest | None = None
     received_bytes: int = 0
     reason: str | None = None
+
+
+class CountedLabels(Message, frozen=True):
+    last_round: int = 0  # that has counted an update of the box, or 0 if no later round has
+    marks: tuple[LabelMark, ...] = ()  # of the first of those updates
 
 
 class Health(Message, frozen=True):

@@ -27,6 +27,7 @@ from mirabel.wire.boxes import (
     DIGEST_HEADER,
     INTERIM_REPLIES_HEADER,
     OFFSET_HEADER,
+    CountedLabels,
     Directive,
     ErrorReply,
     Health,
@@ -284,6 +285,11 @@ class CoordinatorClient:
     async def read_upload_status(self, upload: Upload) -> UploadStatus:
         path = _get_upload_path(upload)
         return await self._try_replicas(lambda url: self._get(url + path, UploadStatus))
+
+    async def read_counted_labels(self, after_round: int) -> CountedLabels:
+        """A gateway or replica of 0.7.0 or earlier refuses this."""
+        path = f"/v1/label-marks/{after_round}"
+        return await self._try_replicas(lambda url: self._get(url + path, CountedLabels))
 
     async def download_file(self, path: str, content: bytearray, bytes_max: int) -> None:
         """Append the rest of the immutable file at `path` to `content`, from any replica.

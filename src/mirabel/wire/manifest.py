@@ -13,6 +13,7 @@ class CountedUpdate(Message, frozen=True):
     weight: float  # the box's coefficient in the average of its variant's backbone
     variant: int = 0
     note: str | None = None  # why it was limited or isolated; docs/variants.md lists the codes
+    label_marks: tuple[tuple[int, int], ...] = ()  # as in `TrainingRecord`
 
 
 class RejectedUpdate(Message, frozen=True):

@@ -1,6 +1,7 @@
-"""The labels of rounds that a restore undoes count again, once, or are reported as dropped."""
+"""Labels count once, although the fleet is restored or the box gets an old disk."""
 
 import random
+import shutil
 
 import pytest
 
@@ -106,3 +107,44 @@ def test_backup_before_the_oldest_record_repeats_labels_and_says_so(tmp_path, mo
     judge = run_faulty_box(tmp_path, run_history)
     assert (len(judge.counted), len(judge.repeated), judge.reports) == (23, 3, {})
     assert "label_use_unknown" in judge.events
+
+
+def test_labels_of_an_old_disk_count_once(tmp_path):
+    async def run_history(virtual_box):
+        await virtual_box.post_labels(12)
+        shutil.copytree(data_dir := virtual_box.config.data_dir, tmp_path / "copy")
+        await count_labels(virtual_box)
+        await virtual_box.stop()
+        shutil.rmtree(data_dir)
+        shutil.copytree(tmp_path / "copy", data_dir)
+        await virtual_box.boot()
+
+    assert not run_faulty_box(tmp_path, run_history).repeated
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_swaps_of_disks_use_up_no_label_that_has_not_counted(tmp_path, seed):
+    """Two copies give the same positions to different labels, and either may return."""
+
+    async def run_history(box):
+        data_dir, judge, copies = box.config.data_dir, box.judge, []
+        for index in range(12):
+            await box.post_labels(generator.choice([2, 6]))
+            if generator.random() < 0.5:
+                copies.append(
+                    (shutil.copytree(data_dir, tmp_path / str(index)), {**judge.accepted})
+                )
+            for _ in range(generator.choice([0, 2])):
+                await box.run_round()
+            if copies and generator.random() < 0.4:
+                await box.stop()
+                shutil.rmtree(data_dir)
+                copy, accepted = generator.choice(copies)
+                shutil.copytree(copy, data_dir)
+                judge.accepted = {**accepted}
+                await box.boot()
+            elif generator.random() < 0.3:
+                await box.boot()
+
+    generator = random.Random(seed)
+    assert not run_faulty_box(tmp_path, run_history, seed).repeated

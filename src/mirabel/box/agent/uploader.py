@@ -189,9 +189,8 @@ class Uploader:
         labels = LabelOutcomes(self.machine.used_labels, used_labels)
 
         def write_upload() -> Upload:
-            digest = compute_digest(payload)
-            upload = Upload(key.round, context.config.id, key.base_version, digest, payload)
-            self._use.history.save_changes()
+            digest = compute_digest(content := self._use.prepare_update(payload, labels))
+            upload = Upload(key.round, context.config.id, key.base_version, digest, content)
             self._outbox.write_upload(upload, labels)
             return upload
 
@@ -260,7 +259,9 @@ class Uploader:
         details = {"round": upload.round, "state": status.state, "reason": status.reason}
         receipt = find_receipt(upload, status)
         logger.info("upload_verdict", extra=details | {"receipt": receipt and receipt.digest})
-        if status.state == "unknown":  # its labels are trained on again, and may count twice
+        # Its labels are trained on again, and may count twice. Another disk made the other update.
+        is_other = status.state == "counted" and status.digest != upload.digest
+        if status.state == "unknown" or is_other:
             logger.warning("label_use_unknown", extra=details)
         previous, self._counted = self.machine.used_labels, None
         self.perform_effects(self.machine.accept_status(upload, status))

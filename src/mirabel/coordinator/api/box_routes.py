@@ -19,6 +19,7 @@ from mirabel.coordinator.api.replies import (
 from mirabel.coordinator.fleet.offers import create_box_pointer
 from mirabel.coordinator.fleet.small_steps import SmallSteps
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.label_marks import LabelMarkFinder
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
@@ -47,6 +48,7 @@ class BoxRoutes:
         self._small_steps = small_steps
         self._replica = node.replica
         self._transfers = node.port.transfers
+        self._label_marks = LabelMarkFinder(node.replica.history)
         self._tags_read_for_version = 0
         tls = node.config.tls
         self._signer = tls and AttestationSigner.load(tls.certificate_file, tls.key_file)
@@ -58,6 +60,7 @@ class BoxRoutes:
             web.get("/v1/{kind:models|deltas}/{digest}", self._get_file, allow_head=False),
             web.put(UPLOAD_PATH, self._put_update),
             web.get(UPLOAD_PATH, self._get_upload_status),
+            web.get("/v1/label-marks/{round}", self._get_label_marks),
         ]
 
     async def _get_current_model(self, request: web.Request) -> web.Response:
@@ -172,6 +175,15 @@ class BoxRoutes:
         if status.state == "unknown" and (file := spool.get_resumable(round_number, box_id)):
             status = UploadStatus("partial", file.digest, await spool.count_received_bytes(file))
         return create_json_reply(status)
+
+    async def _get_label_marks(self, request: web.Request) -> web.Response:
+        identity = await self._node.authenticate(request, "box")
+        after_round = parse_parameter("round", request.match_info["round"], NonNegativeInt)
+        self._node.check_ready()
+        head = self._replica.view.get_head()
+        return create_json_reply(
+            await self._label_marks.find_marks(head, identity.name, after_round)
+        )
 
 
 def list_files(model: StoredModel) -> dict[str, BlobKey]:

@@ -6,7 +6,7 @@ about as small as they are after one day.
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from datetime import datetime
 from typing import Literal
 
@@ -80,7 +80,7 @@ class ManifestHistory:
 
     async def iterate_manifests(
         self, head: Head, after_round: int, since_s: float | None = None
-    ) -> AsyncIterator[bytes]:
+    ) -> AsyncGenerator[bytes, None]:
         """Yield each later round's JSON, from the first that was decided at or after `since_s`."""
         catalog = await self._archive.read_catalog(head)
         async for content in self._iterate_contents(catalog, after_round, since_s or 0.0):

@@ -41,7 +41,9 @@ def record_result(
     return version, replace(
         manifest,
         updates=tuple(
-            CountedUpdate(box_id, digests[box_id], item.weight, item.variant, item.note)
+            CountedUpdate(
+                box_id, digests[box_id], item.weight, item.variant, item.note, item.label_marks
+            )
             for box_id, item in sorted(result.counted.items())
         ),
         rejected=tuple(

@@ -38,7 +38,7 @@ from mirabel.learning.aggregation.weighting import (
     count_drawn_labels,
     weight_updates,
 )
-from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
+from mirabel.learning.exchange.updates import LabelMark, TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
     PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
@@ -83,7 +83,8 @@ class Contribution(Message, frozen=True):
     variant: int
     weight: float  # before norm clipping; a variant's weights sum to 1 unless all are 0
     note: str | None = None
-    task_weights: tuple[float, ...] = ()  # as in `TrainingRecord`
+    task_weights: tuple[float, ...] = ()  # these two are as in `TrainingRecord`
+    label_marks: tuple[LabelMark, ...] = ()
 
 
 class TargetPlan(Message, frozen=True):
@@ -318,7 +319,11 @@ class RoundCloser:
             record = summaries[box_id].record
             is_zero = record.step_count and not (is_isolated or _has_step(summaries[box_id]))
             plan.counted[box_id] = Contribution(
-                variant, weight, "no_change" if is_zero else note, record.task_weights
+                variant,
+                weight,
+                "no_change" if is_zero else note,
+                record.task_weights,
+                record.label_marks,
             )
 
     def _add_shards(

@@ -35,6 +35,10 @@ _HEADER_BYTES_MAX = 4096
 _FIELD_COUNT_OF_0_4_0 = 9  # in a `TrainingRecord`
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**40)]
+# The random id of a segment of a box's label log, and an offset up to which its labels are used.
+LabelMark = tuple[Annotated[int, msgspec.Meta(ge=0, lt=2**48)], Count]
+LABEL_MARK_COUNT_MAX = 8
+_LabelMarks = Annotated[tuple[LabelMark, ...], msgspec.Meta(max_length=LABEL_MARK_COUNT_MAX)]
 
 
 class InvalidUpdateError(Exception):
@@ -64,6 +68,8 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     revoked_variant: Count = STABLE  # it matches the box's inputs, but lost to the stable model
     # Of the labels since the last counted update, if it lacked the compute to use them all up.
     arrival_counts: tuple[Count, ...] = ()
+    # The manifest keeps them for the box, in case it returns with an old disk.
+    label_marks: _LabelMarks = ()
 
     @property
     def weight_counts(self) -> tuple[int, ...]:
@@ -198,7 +204,8 @@ def _encode_header(header: _Header) -> bytes:
 
 
 def _pack_header(values: tuple[object, ...], is_quantized: bool) -> bytes:
-    values = values[:-1] if values[-1] == () else values  # so that most headers fit in one block
+    for _ in range(2):  # so that more headers fit in one block
+        values = values[:-1] if values[-1] == () else values
     content = msgspec.msgpack.encode((values, is_quantized))
     prefix = _PREFIX.pack(_MAGIC, len(content)) + content
     return prefix + bytes(-len(prefix) % _ALIGNMENT)
