@@ -1,4 +1,4 @@
-# A camera at night can join the variant of fog
+# A camera at night joined the variant of fog
 
 **Found by** an independent test of learning (a model).
 
@@ -10,6 +10,22 @@ That run was of a build from before the changes to [the first steps](first-steps
 The radius of a signature is 17% of that distance, widened for the noise of a short view, and 11 to 18% of the night's views of 8 to 32 frames fell within that of fog. None of 64 frames did.
 A camera that has joined stays within a larger radius.
 
-**Open.** A smaller radius would divide one drift among several variants. Joining only on a longer view, where the noise decides, was not tried.
+Gate data with night frames did the same to contrast: its largest variation is from day to night, so haze, fog and glare lay near each other, and haze lost 25 points on the variant of glare.
 
-**Test.** `tests/known_issues/test_similar_signatures.py`.
+**Fix.** Two signatures must also have one exposure (`has_same_exposure`), which is measured without the gate. It combines the log ratio of their energies with the shift of their brightness, in units of
+their own contrast: a variant amplifies a low contrast, and an offset with it. The box asks this when a camera joins or stays and for late labels, and the close when it groups, merges or rejects updates.
+It replaces the two comparisons of energies alone. The close must apply it too, or it would answer `variant_exists` to a box that refuses that variant. A replica of 0.7.0 still does, and that camera keeps the stable model.
+
+**Options.** A smaller radius would divide one drift among several variants. A test against the spread of the camera's own scenes would exclude every fixed view, and the close has no scenes.
+
+| Compared, in multiples of the limit for staying. Joining needs 0.77 | Distance |
+| --- | --- |
+| 16 photographs of one of eight drifts against its signature, 99th percentile of both parts | 0.21 to 0.36 |
+| The same drift at 80% of its severity | 0.06 to 0.70 |
+| Haze and glare | 1.09 |
+| Two fogs of one contrast, 42 grey levels apart | 1.36 |
+| Night and fog of one contrast | 1.85 and more |
+
+The seeded sequences of camera conditions now include fog and haze beside gate data with night frames. Of 150 seeds, three fail, each because labels took over 70 s to show the end of a tilt.
+
+**Tests.** `tests/learning/test_exposure.py`.

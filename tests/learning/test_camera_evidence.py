@@ -235,12 +235,7 @@ def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(se
             late = draw_frames(generator, generator.choice(["night", "glare", "fog"]), 40)
             bus.post_labels(FRONT, *late)
             bus.selector.review_choice(bus.now_s)
-        # tests/known_issues/test_selection.py shows what gate data with night frames hides.
-        hidden = (
-            ("fog", "bright_fog", "haze") if bus.pointer.input_reference == MIXED_REFERENCE else ()
-        )
-        names = [name for name in (*LIGHTINGS, *MIXES) if name not in hidden]
-        previous, conditions = conditions, generator.choice(names, 2).tolist()
+        previous, conditions = conditions, generator.choice([*LIGHTINGS, *MIXES], 2).tolist()
         has_tilt = "tilt" in previous + conditions
         labelled = (FRONT, REAR) if has_tilt else (FRONT,) * (event == "labels")
         if "tilt" in previous:

@@ -12,20 +12,17 @@ import numpy as np
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.variants.camera_monitor import MIX_SCENE_COUNT, CameraMonitor, View
 from mirabel.learning.variants.signatures import (
+    STAYING_RADIUS_FACTOR,
     WINDOW_SCENE_COUNT,
     SignatureSpace,
     compute_noise,
     compute_radius,
     find_near_rows,
-    is_same_drift,
+    has_same_exposure,
     is_separable,
     measure_distance,
-    measure_energy_change,
 )
 
-ENERGY_CHANGE_MIN = math.log(2)  # frames whose energies double or halve are of another condition
-
-_STAYING_RADIUS_FACTOR = 1.3
 # Of a mix, a condition needs the first share of the scenes to gain a camera, and the second to keep
 # it. A variant can lose more on normal frames than it gains on those of its drift.
 _JOINING_SHARE_MIN, _STAYING_SHARE_MIN = 0.8, 0.7
@@ -111,6 +108,7 @@ def is_condition_present(
     view = None if camera.is_view_outdated else camera.view
     if view is not None:
         statistics, position, noise = view.statistics, view.position, view.noise
+        scene_count = 1 if view.is_fixed else math.inf
     elif camera.monitor.recent_scenes:
         scenes = np.array(camera.monitor.recent_scenes)
         positions = space.locate_statistics(scenes)
@@ -123,26 +121,31 @@ def is_condition_present(
             return False
         statistics, position = scenes[is_member].mean(axis=0), positions[is_member].mean(axis=0)
         noise = compute_noise(positions[is_member])
+        scene_count = np.count_nonzero(is_member)
     else:
         return True
     if not is_drift:
-        # Gate data of several conditions makes them all look normal, but their energies differ.
+        # Gate data of several conditions makes them all look normal, but their exposures differ.
         is_stopped = view is not None and view.is_fixed and camera.fixed_share <= 0.5
-        change = 0.0 if is_stopped else measure_energy_change(statistics, condition.statistics)
+        is_same = has_same_exposure(statistics, condition.statistics, is_joining=False)
         is_near = not camera.is_drifted or is_in_range(position, target, noise)
-        return is_near and change < ENERGY_CHANGE_MIN
+        return is_near and (is_stopped or bool(is_same))
     if not _find_nearer_rows(position, target, normals):
         return False
     if is_joining:
-        return is_same_drift(position, target, noise)
+        return space.has_one_drift(position, target, noise, scene_count)
     depth = max(float(position @ target / (target @ target)), 1.0)
     noise += (depth**2 - 1) * len(target) / WINDOW_SCENE_COUNT  # the sampling error of `target`
-    return is_in_range(position, depth * target, noise)
+    # The brightness follows a deeper drift less than in proportion.
+    bounds = condition.statistics, space.mean + depth * (condition.statistics - space.mean)
+    nearest = np.minimum(np.maximum(statistics, np.minimum(*bounds)), np.maximum(*bounds))
+    is_same = has_same_exposure(statistics, nearest, scene_count, is_joining=False)
+    return bool(is_same) and is_in_range(position, depth * target, noise)
 
 
 def is_in_range(position: Array, target: Array, noise: float) -> bool:
     """`noise` is the `compute_noise` of `position`."""
-    radius = _STAYING_RADIUS_FACTOR * compute_radius(target, noise)
+    radius = STAYING_RADIUS_FACTOR * compute_radius(target, noise)
     return measure_distance(position, target) <= radius
 
 

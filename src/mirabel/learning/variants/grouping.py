@@ -14,7 +14,7 @@ import numpy as np
 
 from mirabel.learning.exchange.sketches import decode_sketches
 from mirabel.learning.model.backbone import Array, FloatArray
-from mirabel.learning.variants.signatures import group_signatures, is_same_drift
+from mirabel.learning.variants.signatures import SignatureSpace, group_signatures
 
 # Two groups differ if the mean cosine between them is under a share of the mean within them. The
 # share is this plus twice their difference: alike drifts have a high cosine, but differ clearly.
@@ -44,7 +44,7 @@ class Drift(NamedTuple):
     is_agreeing: Array  # by box, in its inputs or its direction; a false alarm's update has none
 
 
-def find_drifts(signatures: Mapping[str, Signature]) -> list[Drift]:
+def find_drifts(space: SignatureSpace | None, signatures: Mapping[str, Signature]) -> list[Drift]:
     """Partition the boxes in linear time, the largest drift first."""
     box_ids, items = np.array([*signatures], object), [*signatures.values()]
     sketches = decode_sketches([item.sketch for item in items])
@@ -53,7 +53,8 @@ def find_drifts(signatures: Mapping[str, Signature]) -> list[Drift]:
     positions = np.array([items[row].position for row in located])
     noises = np.array([items[row].noise for row in located])
     is_sparse = np.array([items[row].is_sparse for row in located], bool)
-    groups = [located[rows] for rows in group_signatures(positions, noises, is_sparse)]
+    parts = group_signatures(space, positions, noises, is_sparse) if space and len(located) else []
+    groups = [located[rows] for rows in parts]
     groups += cluster_sketches(sketches, np.flatnonzero(~has_position))
     drifts = []
     for rows in filter(len, groups):
@@ -63,10 +64,10 @@ def find_drifts(signatures: Mapping[str, Signature]) -> list[Drift]:
     return sorted(drifts, key=lambda drift: -len(drift.box_ids))
 
 
-def is_one_drift(first: Signature, second: Signature) -> bool:
+def is_one_drift(space: SignatureSpace | None, first: Signature, second: Signature) -> bool:
     """Compare the signatures with which two variants were founded."""
-    if first.position is not None and second.position is not None:
-        return is_same_drift(first.position, second.position)
+    if space and first.position is not None and second.position is not None:
+        return space.has_one_drift(first.position, second.position)
     rows = decode_sketches([item.sketch for item in (first, second)])
     return first.position is second.position and bool(rows[0] @ rows[1] >= _FOUNDER_COSINE_MIN)
 

@@ -11,7 +11,6 @@ from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STA
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.variants.camera_monitor import CameraMonitor, View, has_levels
 from mirabel.learning.variants.evidence import (
-    ENERGY_CHANGE_MIN,
     Camera,
     Condition,
     LabelTotals,
@@ -23,11 +22,13 @@ from mirabel.learning.variants.evidence import (
 from mirabel.learning.variants.late_labels import find_late_rows
 from mirabel.learning.variants.signatures import (
     DRIFT_DISTANCE,
+    ENERGY_CHANGE_MIN,
     REFERENCE_FRAME_COUNT,
     SignatureSpace,
     create_reference,
     decode_signature,
     describe_frames,
+    has_same_exposure,
     is_same_drift,
     is_separable,
     measure_distance,
@@ -289,8 +290,9 @@ class InputMatcher:
         if statistics is None:
             statistics = describe_frames(frames).statistics
         # Gate data of several conditions hides their distance. Single frames vary more than a view.
-        change = measure_energy_change(statistics.mean(axis=0), condition.statistics)
-        if condition.share == 1 and change > ENERGY_CHANGE_MIN * (1 + 1 / len(frames)):
+        mean = statistics.mean(axis=0)
+        is_same = has_same_exposure(mean, condition.statistics, len(frames), is_joining=False)
+        if condition.share == 1 and not is_same and np.isfinite(mean).all():
             return np.zeros(len(frames), np.bool)
         positions = np.nan_to_num(self.space.locate_statistics(statistics))
         present = [self.space.locate_statistics(condition.statistics)]

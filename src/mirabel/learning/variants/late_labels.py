@@ -55,7 +55,11 @@ class LateDrift(NamedTuple):
     def find_variant(self, space: SignatureSpace, positions: Mapping[int, Array]) -> int:
         """Return the variant that its labels are for, or `STABLE` if they have to found one."""
         own, noise = space.locate_statistics(self.statistics), SCENE_DISTANCE**2 / self.row_count
-        matches = [key for key, item in positions.items() if is_same_drift(own, item, noise)]
+        matches = [
+            key
+            for key, x in positions.items()
+            if space.has_one_drift(own, x, noise, self.row_count)
+        ]
         return min(matches, key=lambda key: measure_distance(own, positions[key]), default=STABLE)
 
     def is_large(self, label_count: float) -> bool:

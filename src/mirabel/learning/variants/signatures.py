@@ -31,6 +31,10 @@ _FRAME_RADIUS_FRACTION = 0.5
 _COLOUR_STATISTIC_COUNTS = (35, 55)  # without and with texture
 _ENERGY_COUNT = 8  # of each channel
 _DISTANCE_RATIO_MAX = 0.7  # to the other signature, over that to the normal frames
+ENERGY_CHANGE_MIN = math.log(2)  # frames whose energies double or halve are of another condition
+_BRIGHTNESS_CHANGE_MIN = 2.0  # as large a change, in multiples of the frames' own contrast
+STAYING_RADIUS_FACTOR = 1.3  # a camera keeps a condition this much farther out than it joins one
+_MEAN_SCALE = 4  # of the statistics that are no logarithms
 _RIDGE, _VARIANCE_MIN = 0.01, 1e-5
 _LINE_COUNT, _THUMBNAIL_SIDE, _LAYOUT_SIDE = 24, 8, 3
 THUMBNAIL_SIZE = _THUMBNAIL_SIDE**2  # or less, if a frame has fewer rows or columns
@@ -75,7 +79,8 @@ def _describe_batch(frames: Array) -> FrameFeatures:
     floor: Array | float = 0.002
     if frames.dtype.kind == "f":  # their range is unknown
         floor = 0.01 * brightness.std(axis=(1, 2))[:, None] + 1e-12
-    parts = [4 * means, 4 * (_pool_cells(brightness, _LAYOUT_SIDE)[:, 1:] - means[:, :1])]
+    layout = _pool_cells(brightness, _LAYOUT_SIDE)[:, 1:] - means[:, :1]
+    parts = [_MEAN_SCALE * means, _MEAN_SCALE * layout]
     has_texture, shapes = min(height, width) >= _TEXTURE_SIDE_MIN, []
     for lines in (rows, columns):
         if _LENGTH_MIN <= lines.shape[2] < _TEXTURE_SIDE_MIN:
@@ -255,6 +260,24 @@ class SignatureSpace:
         positions: Array = (statistics - self.mean) @ self.whitening
         return positions
 
+    def has_one_drift(
+        self, position: Array, known: Array, noise: float = 0.0, scene_count: float = math.inf
+    ) -> bool:
+        """As `is_same_drift`, and the two must also have one exposure."""
+        if not is_same_drift(position, known, noise):
+            return False
+        own, other = self.restore_statistics(np.array([position, known]))
+        return bool(has_same_exposure(own, other, scene_count))
+
+    def restore_statistics(self, positions: Array) -> Array:
+        """The inverse of `locate_statistics`."""
+        statistics: Array = positions @ self._inverse_whitening + self.mean
+        return statistics
+
+    @functools.cached_property
+    def _inverse_whitening(self) -> Array:
+        return np.linalg.pinv(self.whitening)
+
     def locate_signature(self, content: bytes) -> Array | None:
         """Return `None` for an empty or malformed signature."""
         values = decode_signature(content)
@@ -262,12 +285,39 @@ class SignatureSpace:
         return self.locate_statistics(values) if is_valid else None
 
 
+def _select_energies(statistics: Array) -> Array:
+    """Return the logarithms of the brightness's energies. An input that is no image has none."""
+    channel_count = 3 if statistics.shape[-1] in _COLOUR_STATISTIC_COUNTS else 1
+    start = channel_count + _LAYOUT_SIDE**2 - 1
+    return statistics[..., start : start + _ENERGY_COUNT * channel_count : channel_count]
+
+
 def measure_energy_change(first: Array, second: Array) -> float:
     """Return the RMS log ratio of the brightness's energies in two statistics of images."""
-    channel_count = 3 if len(first) in _COLOUR_STATISTIC_COUNTS else 1
-    start = channel_count + _LAYOUT_SIDE**2 - 1
-    changes = (first - second)[start::channel_count][:_ENERGY_COUNT]
+    changes = _select_energies(first - second)
     return math.sqrt(changes @ changes / max(len(changes), 1))
+
+
+def has_same_exposure(
+    statistics: Array, known: Array, scene_count: Array | float = math.inf, is_joining: bool = True
+) -> Array:
+    """Mark the rows of `statistics` whose contrast and brightness are those of `known`.
+
+    A distance hides both where the gate's frames vary in them. A variant amplifies a low contrast,
+    and any offset with it, so the unit of brightness is the frames' own contrast. The mean of
+    a small `scene_count` also varies with their content.
+    """
+    energies, known_energies = _select_energies(statistics), _select_energies(known)
+    if len(known_energies) == 0:
+        return np.ones(statistics.shape[:-1], np.bool)
+    changes = (energies - known_energies) / ENERGY_CHANGE_MIN
+    with np.errstate(all="ignore"):
+        contrast = _MEAN_SCALE * np.exp(np.minimum(energies.max(axis=-1), known_energies.max()))
+        offset = (statistics[..., 0] - known[0]) / contrast / _BRIGHTNESS_CHANGE_MIN
+        square = np.vecdot(changes, changes) / len(known_energies) + offset * offset
+    limit = (1 + 1 / scene_count) / STAYING_RADIUS_FACTOR**is_joining
+    is_same: Array = square < limit * limit
+    return is_same
 
 
 def measure_distance(first: Array, second: Array | float = 0.0) -> float:
@@ -327,13 +377,16 @@ def compute_noise(positions: Array, is_fixed: bool = False) -> float:
     return float((SCENE_DISTANCE**2 - DRIFT_DISTANCE**2) * similarity + sampling)
 
 
-def group_signatures(positions: Array, noises: Array, is_sparse: Array) -> list[Array]:
+def group_signatures(
+    space: SignatureSpace, positions: Array, noises: Array, is_sparse: Array
+) -> list[Array]:
     """Partition the rows by drift, the largest group first. Each group takes linear time.
 
     One or two rows with `is_sparse` join a group as single frames would on one box.
     """
     groups: list[tuple[Array, Array]] = []  # each has its center and its rows
-    remaining = np.arange(len(positions))
+    remaining, statistics = np.arange(len(positions)), space.restore_statistics(positions)
+    scene_counts = np.where(is_sparse, 1, math.inf)
     while len(remaining):
         rows = positions[remaining]
         seed = np.linalg.norm(rows - np.median(rows, axis=0), axis=1).argmin()
@@ -343,6 +396,8 @@ def group_signatures(positions: Array, noises: Array, is_sparse: Array) -> list[
         for _ in range(3):
             squares = np.square(rows - center).sum(axis=1) - noises[remaining]
             is_near = squares <= max(radius_min, _RADIUS_FRACTION * measure_distance(center)) ** 2
+            known = space.restore_statistics(center)
+            is_near &= has_same_exposure(statistics[remaining], known, scene_counts[remaining])
             is_near[seed] = True
             center = rows[is_near].mean(axis=0)
         groups.append((center, remaining[is_near]))
@@ -354,9 +409,11 @@ def group_signatures(positions: Array, noises: Array, is_sparse: Array) -> list[
             nearest, members = merged[index := int(np.argmin(distances))]
             is_frame = is_sparse[rows].all() and distances[index] < measure_distance(center)
             # A class mix can move a box or two by the radius from the others.
-            if distances[index] <= compute_radius(center) or (
+            is_close = distances[index] <= compute_radius(center) or (
                 is_frame and find_near_rows(center[None], nearest)[0]
-            ):
+            )
+            own, known = space.restore_statistics(np.array([center, nearest]))
+            if is_close and has_same_exposure(own, known, scene_counts[rows].max()):
                 merged[index] = (nearest, np.concatenate([members, rows]))
                 continue
         merged.append((center, rows))
