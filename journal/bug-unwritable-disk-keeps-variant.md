@@ -9,6 +9,7 @@ Before [hard links](cheaper-agent.md), the camera left it within a second, and 9
 
 **Fix.** An install that only links first writes 32 kB to a temporary file. On a full disk it fails, as a copy does, and the box keeps its installed version.
 
-**Open.** If only the floor's own disk is unwritable, any version is installed and has this effect, as before the links: 49% were right. The agent would have to route the cameras of a version that it has left.
+If only the floor's own disk is unwritable, any version is installed and had this effect: 49% were right. The agent now applies its choices for the installed version to the one that it still serves.
+If the two have different variants, the stable model answers every camera. Nothing is stored, and no further version is installed until the floor has risen.
 
-**Tests.** `test_camera_leaves_its_variant_on_a_full_disk`, and the known issue `test_camera_leaves_its_variant_with_a_read_only_floor`.
+**Tests.** `test_camera_leaves_its_variant_on_a_full_disk` and `test_camera_leaves_its_variant_with_a_read_only_floor`.

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from mirabel.box.agent import model_planner
 from mirabel.box.agent.byte_budget import ByteBudget, Priority
 from mirabel.box.agent.downloader import ModelDownloader
+from mirabel.box.storage.models import VersionFloor
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.variants.signatures import create_reference, describe_frames, encode_signature
 from mirabel.learning.variants.trials import TrialResult, TrialScore
@@ -359,6 +360,26 @@ async def test_camera_leaves_its_variant_on_a_full_disk(box, fleet, monkeypatch,
     fleet.add_version(fleet.pointers[-1].digest, variants=(offer,), trains_scales=True)
     await wait_until_async(lambda: "model_install_failed" in caplog.messages)
     await wait_until_async(lambda: cameras.send_frame(BRIGHT) == 0)
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+async def test_camera_leaves_its_variant_with_a_read_only_floor(
+    box, fleet, monkeypatch, caplog, is_kept
+):
+    await box.boot(version_floor_file=box.directory / "floor")
+    await box.wait_for_version(1)
+    cameras, offer = await start_variant_of_scales(box, fleet)
+    with monkeypatch.context() as patch:
+        patch.setattr(VersionFloor, "write_version", Mock(side_effect=OSError("read-only")))
+        fleet.add_version(
+            fleet.pointers[-1].digest, variants=(offer,) * is_kept, trains_scales=True
+        )
+        await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+        assert cameras.send_frame(DARK) == is_kept
+        await wait_until_async(lambda: cameras.send_frame(BRIGHT) == 0)
+        await wait_until_async(lambda: cameras.send_frame(DARK) == is_kept)
+        assert box.state.get_announcement().version == 4
+    await box.wait_for_version(5, variant=int(is_kept))
 
 
 @pytest.mark.parametrize("has_reboot", [False, True])

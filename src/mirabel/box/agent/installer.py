@@ -13,6 +13,8 @@ import random
 import time
 from collections.abc import Callable, Collection, Mapping
 
+from msgspec.structs import replace
+
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
@@ -36,6 +38,7 @@ from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.model import InvalidModelError
+from mirabel.learning.variants.cameras import NAMED_CAMERAS
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import LoadFailure
@@ -85,6 +88,7 @@ class ModelInstaller:
         self._unfinished: tuple[Fetch, ModelPointer] | None = None
         self._deferral_end_s = 0.0
         self._has_write_failed = False
+        self._has_floor_failed = False  # for the installed version, which is not announced
         self._has_stored_version = False  # since the last `_repair_files`, which it makes needless
         self._invalid_model: LoadFailure | None = None  # until a later fetch succeeds
         self._loads = LoadMonitor(context.shared_state)
@@ -165,6 +169,8 @@ class ModelInstaller:
                 installed = self.planner.installed
                 if installed and installed.version == self._get_announced_version():
                     await self._store_and_announce_selection()
+                elif self._has_floor_failed:
+                    self._route_served_version()
 
     async def _run_fetches(self) -> None:
         failures = FailureLog("model_install")
@@ -472,15 +478,33 @@ class ModelInstaller:
                         was_served = await self._context.disk.run(self._was_served, file.version)
                         version = file.version if was_served else None
                     self._announce_floor_version(version)
+                else:
+                    self._route_served_version()
+                self._has_floor_failed = True
                 raise
         elif selection != self._selected:
             await self._context.disk.run(self._store.write_selection, selection)
-        self._selected = selection
+        self._selected, self._has_floor_failed = selection, False
         self._record_withdrawal()
         served = self._context.shared_state.get_announcement()
         is_swap = served and (served.version, served.variant) != (file.version, file.variant)
         if not (is_swap and self.planner.is_withdrawn(file)):
             self._announce_selection(selection)
+
+    def _route_served_version(self) -> None:
+        """Apply the choices for the installed version to the older one that the box still serves.
+
+        If the two have different variants, the stable model answers every camera.
+        """
+        served, planner = self._selected, self.planner
+        if served is None or served.stable is None or planner.pointer is None:
+            return
+        version, variant, _ = served.file
+        is_kept = variant == planner.selector.variant
+        is_kept &= variant in planner.pointer.list_kept_variants(version)
+        cameras = planner.selector.stable_cameras if is_kept else tuple(range(NAMED_CAMERAS.stop))
+        if version == self._get_announced_version():
+            self._announce_selection(replace(served, stable_task_indices=cameras))
 
     def _raise_floor(self, floor: VersionFloor, selection: Selection) -> None:
         """Write both records, so that `_announce_floor_version` can trust the selection."""
