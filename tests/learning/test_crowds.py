@@ -112,3 +112,27 @@ def test_dominant_class_of_ten_that_gains_as_many_answers_as_it_loses_is_kept_on
     aligned = np.where((rows >= 6) & (rows < 12), 1, labels)
     arrays = [item[None] for item in (stable, aligned, rows % 10)]
     assert not may_lose_answers([TaskSpec("task", 10)], *arrays, standard_error_count=0.0)
+
+
+def estimate_mild_drift(aligned_count):
+    """Of 32 answers, 24 have one class before the alignment and `aligned_count` after it."""
+    model, weights = anchor_version_1()
+    aligner, rows = alignment.Aligner(model), np.arange(32)
+    aligner.start_round(weights, True)
+    for _ in range(6):
+        aligner._answers = [
+            alignment._Answers(
+                np.stack([np.where(rows < count, 0, rows % 3 + 1), rows % 2]), np.full(32, value)
+            )
+            for count, value in ((24, 0.6), (aligned_count, 0.64))
+        ]
+        aligner._finish_batch(np.ones((2, 1)))
+    return aligner.estimate
+
+
+def test_alignment_that_loses_more_of_a_dominant_class_is_also_withheld():
+    assert [estimate_mild_drift(count) for count in (20, 16, 13)] == [None] * 3
+
+
+def test_mild_drift_whose_aligned_answers_have_the_gate_s_mix_has_no_crowd():
+    assert estimate_mild_drift(aligned_count=9) is not None

@@ -219,7 +219,7 @@ class Aligner:
         rows = self._list_task_indices()
         answers = ([tasks[i] for i in rows], before[rows], after[rows], gate_labels[rows])
         fraction = min(max(gain / _CONFIDENCE_GAIN_FULL, _STEP_FRACTION_MIN), 1)
-        if may_lose_answers(*answers):
+        if may_lose_answers(*answers, is_mild=gain < _CONFIDENCE_GAIN_FULL):
             # In a clear drift, a crowd that keeps its answers on average gets the shortest step.
             is_clear = gain >= _CONFIDENCE_GAIN_FULL and len(self._changes) >= _DECIDING_BATCH_COUNT
             fraction = _STEP_FRACTION_MIN

@@ -3,7 +3,8 @@
 A drift makes the stable model favour some classes, and alignment removes that bias. On frames of
 just those classes it can only lose right answers, and nothing shows what it does to the others.
 Alike answers of the stable model prove nothing, since a severe drift gives them too, but answers
-that are still alike after the alignment do.
+that are still alike after the alignment do. In a mild drift, those of the stable model also show
+how large a crowd is that the alignment has partly lost.
 """
 
 import math
@@ -31,6 +32,7 @@ def may_lose_answers(
     aligned: Array,
     gate_labels: Array,
     standard_error_count: float = _STANDARD_ERROR_COUNT,
+    is_mild: bool = False,
 ) -> bool:
     """The arrays are `[tasks, rows]`: the answers of both models, and the gate's labels.
 
@@ -40,7 +42,7 @@ def may_lose_answers(
         kinds = [TaskSpec(task.name, kind="count") if task.kind == "detection" else task]
         before, after, gate = ([*list_indicators(kinds, labels[None])] for labels in rows)
         groups = zip(before, after, gate, strict=True)
-        loses_crowd = any(_loses_crowd(*group, standard_error_count) for group in groups)
+        loses_crowd = any(_loses_crowd(*x, standard_error_count, is_mild) for x in groups)
         if loses_crowd or _lacks_categories(after, gate):
             return True
     return False
@@ -56,12 +58,15 @@ def _lacks_categories(answers: Sequence[Array], gate: Sequence[Array]) -> bool:
     return bool(expected >= _OTHERS_SHARE_MIN and actual < _OTHERS_RATIO_MIN * expected)
 
 
-def _loses_crowd(before: Array, after: Array, gate: Array, standard_error_count: float) -> bool:
+def _loses_crowd(
+    before: Array, after: Array, gate: Array, standard_error_count: float, is_mild: bool
+) -> bool:
     """Return true unless the answers show that there is no crowd, or that it keeps its answers."""
     excesses = after.mean(axis=0) - gate.mean(axis=0)
     is_crowd = excesses >= _SHARE_EXCESS_MIN
-    if not gate.any() or excesses[is_crowd].sum() <= _CROWD_EXCESS_MIN:
-        return False
     changes = (after - before)[:, is_crowd].sum(axis=1)
+    lost_share = max(-changes.mean(), 0.0) if is_mild else 0.0
+    if not gate.any() or excesses[is_crowd].sum() + lost_share <= _CROWD_EXCESS_MIN:
+        return False
     error = math.sqrt(2 * np.count_nonzero(changes < 0))
     return bool(changes.sum() - standard_error_count * error < -_LOSS_MAX * len(changes))
