@@ -15,6 +15,7 @@ def test_labels_of_one_task_do_not_move_the_other_tasks_of_a_request_for_all():
 
 
 @mark_known_issue("on the stable model alone, labels of mistakes look like a severe drift")
-def test_first_labels_of_mistakes_alone_move_no_camera():
+def test_labels_of_mistakes_that_follow_other_labels_move_no_camera():
     bus = Bus(offers=OFFERS[2:])
+    bus.run(10, "day", labelled=(FRONT,))
     assert not bus.run(150, "day", labelled=(FRONT,), only_mistakes=True).any()

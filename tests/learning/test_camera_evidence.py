@@ -136,6 +136,22 @@ def test_labels_of_mistakes_alone_leave_the_choice_to_the_frames(condition, expe
     assert bus.get_models() == (TILT_VARIANT,) * 2
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("condition", "expected"), [("day", 0), ("night", NIGHT_VARIANT)])
+def test_first_labels_of_mistakes_alone_move_no_camera(condition, expected, seed):
+    bus = Bus(seed)
+    bus.run(10, condition)
+    for _ in range(60):
+        bus.run(TICK_S, condition, labelled=(FRONT, REAR), only_mistakes=True)
+        assert (bus.get_models(), bus.selector.is_alarmed) == ((expected,) * 2, False)
+
+
+def test_first_labels_of_more_mistakes_than_usual_raise_an_alarm():
+    bus = Bus(offers=())
+    bus.run(30, "tilt", labelled=(FRONT, REAR), only_mistakes=True)
+    assert bus.selector.is_alarmed
+
+
 def test_trial_of_one_camera_does_not_keep_another_from_its_variant():
     bus = create_tilted_bus()
     bus.run(10, "tilt", "night", (FRONT,))
@@ -241,7 +257,7 @@ def test_no_sequence_of_conditions_makes_a_camera_worse_than_the_stable_model(se
         if "tilt" in previous:
             bus.run(60, *conditions, labelled)
         only_mistakes = event == "mistakes" and not has_tilt
-        if only_mistakes:  # tests/known_issues/test_selection.py shows the cost of the first ones
+        if only_mistakes:  # after other labels, the first ones look like a drift
             bus.run(150, *conditions, labelled := (FRONT, REAR), only_mistakes)
         losses = bus.run(40, *conditions, labelled, only_mistakes)[SETTLING_TICK_COUNT:].mean(
             axis=0

@@ -81,6 +81,7 @@ class Bus:
     def reboot(self):
         """Only the stored selection remains."""
         old, self.selector, self._rows = self.selector, VariantSelector(1), TrialRows()
+        self.request_count = 0
         self.selector.restored_clean_cameras = frozenset(old.stable_cameras)
         self.selector.start_model(self.pointer, old.variant, self.now_s)
 
@@ -105,6 +106,7 @@ class Bus:
                 losses.append((_ERROR_RATES[indices, model] - _ERROR_RATES[indices, 0]).mean())
                 self.selector.inputs.open_camera(camera, str(camera)).monitor.task_mask = 1
                 self.selector.observe_frames(camera, times_s, frames)
+                self.request_count += len(frames)
                 if camera in labelled:
                     self.post_labels(camera, frames[::2], indices[::2], model, only_mistakes)
             self._act_on_selector()
@@ -117,6 +119,7 @@ class Bus:
         columns = (zeros + self.pointer.version, zeros + model, zeros + camera)
         examples = CameraExamples(frames, zeros, indices, is_wrong, *columns)
         if examples := examples.select_rows(is_wrong | (not only_mistakes)):
+            self.selector.request_counts = [self.request_count]
             self.selector.observe_labels(examples, self.now_s)
             self._rows.add_examples(examples, self.now_s)
 

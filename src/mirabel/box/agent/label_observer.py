@@ -59,6 +59,7 @@ class LabelObserver:
     def _observe_slice(self, byte_count: int, time_s: float) -> None:
         state, alarms = self._shared_state, self._selector.alarms
         if examples := state.read_examples(byte_count):
+            self._selector.request_counts = state.offered.tolist()
             self._selector.observe_labels(examples, time_s)
             for task in {*examples.task_indices.tolist()} & {*range(len(alarms.detectors))}:
                 state.normal_error_rates[task] = alarms.predict_stable_error([task])

@@ -273,6 +273,7 @@ class SimulatedBox:
     def _flush_state(self, now_s: float) -> None:
         labels, self._waiting_labels, self._flush_time_s = self._waiting_labels, [], now_s
         if labels:
+            self._selector.request_counts = self._server.get_request_counts()
             self._selector.observe_labels(build_examples(labels, self._context.pools.inputs), now_s)
         self._review_choice(now_s)
         self._trainer.append_labels(labels, now_s)

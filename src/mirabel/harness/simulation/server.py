@@ -143,13 +143,16 @@ class SimulatedServer:
     def get_busy_s(self, tick: int) -> float:
         return self._trace.busy_s[tick]
 
+    def get_request_counts(self) -> tuple[int, ...]:
+        return tuple(self._offered.tolist())
+
     def read_demand(self, tick: int, alarm_task_indices: tuple[int, ...]) -> DemandReport:
         """Call this after `serve_until` for the tick's time."""
         return DemandReport(
             0,
             tick,
             self.tick_times_s[tick],
-            tuple(self._offered.tolist()),
+            self.get_request_counts(),
             tuple(self._refused.tolist()),
             tuple(self._labelled),
             tuple(self._wrong),

@@ -1,10 +1,11 @@
 """Finds the tasks whose labels only correct mistakes, and so are no sample of the answers.
 
 Every model errs on all such labels, and any other model wins a trial on them. On the stable model
-alone, that cannot be told from a severe drift.
+alone, they can be told from a severe drift only by their number.
 """
 
 from collections import Counter
+from collections.abc import Callable
 
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.examples import Examples
@@ -16,8 +17,24 @@ _WRONG_COUNT_MIN = 12
 class CorrectionDetector:
     def __init__(self) -> None:
         self.task_indices = set[int]()
+        self._confirmed_tasks = set[int]()  # a label has shown a right answer
+        self._unconfirmed_counts = Counter[int]()  # of the other tasks' labels
         # By task, and whether the stable model answered: the errors since its last right answer.
         self._wrong_counts = Counter[tuple[int, bool]]()
+
+    def list_doubtful_tasks(
+        self, examples: Examples, predict_error_count: Callable[[int], float]
+    ) -> list[int]:
+        """Return the tasks of `examples` whose labels so far may all be ordinary mistakes.
+
+        `predict_error_count` gives the number of a task's answers that are wrong without a drift.
+        """
+        if not (tasks := {*examples.task_indices.tolist()} - self._confirmed_tasks):
+            return []
+        self._confirmed_tasks.update(examples.task_indices[examples.is_wrong == 0].tolist())
+        self._unconfirmed_counts.update(examples.task_indices.tolist())
+        counts = self._unconfirmed_counts
+        return [x for x in tasks - self._confirmed_tasks if counts[x] <= predict_error_count(x)]
 
     def observe_labels(self, examples: Examples, has_untested_variant: bool) -> set[int]:
         """Return the tasks that join `task_indices`. A label of a right answer removes its task.

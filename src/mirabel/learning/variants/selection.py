@@ -7,7 +7,7 @@ camera unless that camera's own frames or labels favour the variant. README.md l
 
 import functools
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import Literal, NamedTuple, get_args
 
 import numpy as np
@@ -106,6 +106,7 @@ class VariantSelector:
         self.restored_clean_cameras = frozenset[int]()  # that did not need it before this boot
         self.waiting_cameras = frozenset[int]()  # their inputs match a variant that they lack
         self.drift_label_count = 0  # of all labels so far that were of its own drifts
+        self.request_counts: Sequence[int] = ()  # by task, since the boot; set it before new labels
         self.trial: Trial | None = None  # until `record_trial`
         self._switches: list[Switch] = []
         self._task_count = task_count
@@ -350,6 +351,8 @@ class VariantSelector:
 
     def _remove_corrections(self, examples: Examples) -> Examples:
         """Labels of mistakes alone still train, but what they chose is void."""
+        if doubtful := self._corrections.list_doubtful_tasks(examples, self._predict_error_count):
+            examples = examples.select_rows(~np.isin(examples.task_indices, doubtful))
         for task in self._corrections.observe_labels(examples, self._is_untested):
             for detector in self.alarms.detectors[task : task + 1]:
                 detector.reset_scores()
@@ -360,6 +363,11 @@ class VariantSelector:
         if tasks := self._corrections.task_indices:
             return examples.select_rows(~np.isin(examples.task_indices, [*tasks]))
         return examples
+
+    def _predict_error_count(self, task: int) -> float:
+        if task >= min(len(self.request_counts), len(self.alarms.detectors)):
+            return 0.0
+        return self.request_counts[task] * self.alarms.predict_stable_error([task])
 
     def _attribute_labels(
         self, examples: Examples, statistics: Array | None, now_s: float

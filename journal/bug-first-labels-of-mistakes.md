@@ -1,0 +1,18 @@
+# The first labels of mistakes alone moved a camera (partly fixed)
+
+**Found by** an independent test of models and learning (a model).
+
+**Symptom.** On a box whose users label only wrong answers, a healthy camera moved to a variant after each boot, until that variant had erred on 12 labels. With rare labels, that lasts long.
+
+**Cause.** The stable model errs on every such label, as in a severe drift, and any other model wins a trial on them.
+
+**Fix.** Until a label confirms an answer of a task, its labels count only if they outnumber the errors that its requests would have without a drift. That count bounds the error from below, however the labels
+were chosen. They still train. A random sample loses only the labels that precede its first right answer.
+
+**What failed.** We first ignored all labels before the first right answer. A box that boots into a drift in which the stable model is always wrong then raised no alarm, and 35 tests failed.
+
+**Open.** Let a box label every mistake of a model that errs on 5%, and one right answer in a hundred. That gives 84% wrong labels, on 6% of the requests. So does a random 6% of the requests, in a drift with 84% errors.
+The outcomes and counts are equal, so no rule on them can move the second camera and keep the first. The same holds for the first mistakes that follow a random sample. A label would have to state how it was chosen,
+or a trial would have to compare the two models on unlabelled frames too: a variant cannot gain more than the share of frames on which it differs. That was not built.
+
+**Tests.** `test_first_labels_of_mistakes_alone_move_no_camera`, and the known issue `test_labels_of_mistakes_that_follow_other_labels_move_no_camera`.
