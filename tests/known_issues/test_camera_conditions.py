@@ -9,13 +9,17 @@ from mirabel.learning.variants.late_labels import describe_unused_labels
 from tests.learning.test_camera_evidence import create_night_bus, create_tilted_bus
 from tests.learning.test_label_turns import create_night_selector, list_turn_rounds
 from tests.support import conditions
-from tests.support.conditions import FRONT, REAR, TICK_S, TILT_VARIANT, Bus, draw_frames
+from tests.support.conditions import FRONT, TICK_S, TILT_VARIANT, Bus, draw_frames
 from tests.support.known_issues import mark_known_issue
+from tests.support.selection import NIGHT, Box, create_offer
 
 
-@mark_known_issue("a camera with no frames follows its box, unless the model trains scales")
-def test_new_camera_of_a_model_that_trains_whole_starts_on_the_stable_model():
-    assert REAR + 1 in create_night_bus(trains_scales=False).selector.stable_cameras
+@mark_known_issue("a box of routes alone does not load the stable model for a future camera")
+def test_first_named_camera_of_a_model_that_trains_whole_starts_on_the_stable_model():
+    box = Box(create_offer(1, brightness=NIGHT))
+    if box.run(20, [0.8, 0.1], NIGHT) != 1:
+        pytest.fail(f"variant during the drift = {box.selector.variant}")
+    assert FRONT in box.selector.stable_cameras
 
 
 @mark_known_issue("the ended drifts of the label filter are only in memory")

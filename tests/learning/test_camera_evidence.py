@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.learning.model.examples import CameraExamples, Examples
-from mirabel.learning.variants.cameras import UNKNOWN_CAMERA
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, UNKNOWN_CAMERA
 from tests.support.conditions import (
     DAY_REFERENCE,
     FRONT,
@@ -88,8 +88,10 @@ def test_late_labels_move_no_camera_although_the_gate_s_data_has_their_condition
     assert not bus.run(20, "day").any()
 
 
-def test_new_camera_has_the_stable_model_before_its_first_frame():
-    bus = create_night_bus()
+@pytest.mark.parametrize("trains_scales", [False, True])
+def test_new_camera_has_the_stable_model_before_its_first_frame(trains_scales):
+    bus = create_night_bus(trains_scales=trains_scales)
+    assert ALL_TASKS_CAMERA in bus.selector.stable_cameras
     for _ in range(2):
         assert (bus.get_models(), REAR + 1 in bus.selector.stable_cameras) == ((1, 1), True)
         bus.reboot()

@@ -341,6 +341,14 @@ async def test_new_camera_gets_the_stable_model_on_a_low_budget(box, fleet, monk
     )
 
 
+async def test_first_unnamed_frame_beside_a_named_camera_gets_the_stable_model(box, fleet):
+    cameras = Cameras(box, fleet)
+    await box.wait_for_version(3)
+    await wait_until_async(lambda: cameras.send_frame(DARK, "road") == 1)
+    assert cameras.send_frame(DARK) == 0
+    await wait_until_async(lambda: [cameras.send_frame(DARK, x) for x in ("road", "")] == [1, 1])
+
+
 async def start_variant_of_scales(box, fleet):
     """Return the cameras and the offer, once a dark camera has variant 1 of version 4."""
     cameras = Cameras(box, fleet)

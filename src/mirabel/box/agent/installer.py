@@ -73,7 +73,7 @@ class ModelInstaller:
         self._announcement_lock = asyncio.Lock()
         self._choice: tuple[object, object, bool] = (
             None,
-            (None, ()),
+            (None, (), ()),
             False,
         )  # at the last `review_choice`
         self._selected, files = self._store.read_selection(), self._store.list_models()
@@ -136,7 +136,8 @@ class ModelInstaller:
 
     def _get_choice(self) -> tuple[object, object, bool]:
         planner = self.planner
-        return planner.plan_fetch(), planner.get_stable_cameras(), planner.selector.has_drift
+        cameras = (*planner.get_stable_cameras(), planner.selector.new_routes)
+        return planner.plan_fetch(), cameras, planner.selector.has_drift
 
     def offer_newer_pointer(self, pointer: ModelPointer) -> None:
         """Accept the version of a directive whose round is stale. It is committed all the same."""
@@ -547,9 +548,10 @@ class ModelInstaller:
             and selection.stable
             and selection.stable.version == file.version
         ):
+            cameras = {*selection.stable_task_indices, *self.planner.selector.new_routes}
             announcement = announcement._replace(
                 stable_path=self._store.get_path(selection.stable),
-                stable_cameras=selection.stable_task_indices,
+                stable_cameras=tuple(sorted(cameras)),
             )
         if self._context.shared_state.get_announcement() != announcement:
             self._context.shared_state.announce_model(*announcement)

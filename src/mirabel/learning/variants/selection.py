@@ -173,11 +173,24 @@ class VariantSelector:
         others = {key for key in self._cameras if self.get_camera_model(key) == STABLE}
         others |= self._clean_cameras  # after a boot, some have sent no frame yet
         others = {key for key in others if key >= ALL_TASKS_CAMERA or key in self.task_indices}
-        if not self.inputs.follows_drifts:  # a new camera has no evidence yet
-            others |= {*NAMED_CAMERAS} - self._cameras.keys() - self._restored_cameras
+        others |= self._list_new_cameras(range(ALL_TASKS_CAMERA, NAMED_CAMERAS.stop))
         if not self.task_indices:
             others.update((ALL_TASKS_CAMERA, *NAMED_CAMERAS))
         return tuple(sorted(others.union(self.stable_routes)))
+
+    @property
+    def new_routes(self) -> tuple[int, ...]:
+        """The stable model answers these too, but a boot must not take their tasks for clean."""
+        return tuple(sorted(self._list_new_cameras(self.task_indices)))
+
+    def _list_new_cameras(self, cameras: Iterable[int]) -> set[int]:
+        """Return those with no frame yet, and so with no evidence.
+
+        A box of routes alone does not load a second whole model for a camera that may never come.
+        """
+        if self.inputs.follows_drifts and max(self._cameras, default=0) < NAMED_CAMERAS.start:
+            return set()
+        return {*cameras} - self._cameras.keys() - self._restored_cameras
 
     @property
     def has_drift(self) -> bool:
