@@ -5,7 +5,7 @@ import numpy as np
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.exchange.variants import STABLE
 from tests.learning.test_closing import CLOSER, MODEL, WEIGHTS, create_base, draw_vectors
-from tests.support.alignment import Fleet, create_frames
+from tests.support.alignment import Fleet, create_noisy_fog
 from tests.support.known_issues import mark_known_issue
 from tests.support.learning import advance_version, close_round
 from tests.support.scales import measure_errors
@@ -21,13 +21,6 @@ def test_box_cannot_derive_the_update_of_another_by_subtracting_its_own():
     step, own = MODEL.flatten_parameters(weights) - MODEL.flatten_parameters(WEIGHTS), deltas[0]
     rest = step - own * (step @ own) / (own @ own)
     assert rest @ deltas[1] <= 0.85 * np.linalg.norm(rest) * np.linalg.norm(deltas[1])
-
-
-def create_noisy_fog(row_count, seed):
-    data = create_frames(row_count, seed, has_fog=True)
-    noise = np.random.default_rng(0).normal(0, 2, (row_count, 1, 1, 3))
-    data.inputs[:] = (data.inputs + noise).clip(0, 255)
-    return data
 
 
 @mark_known_issue("a variant undoes a bias from which a camera that sees one class gained")

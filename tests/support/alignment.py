@@ -57,6 +57,13 @@ def create_frames(row_count, seed, has_fog=False, is_crowd=False):
     return LabelledData(values.clip(0, 255).round().astype(np.uint8), (textures, tints))
 
 
+def create_noisy_fog(row_count, seed):
+    data = create_frames(row_count, seed, has_fog=True)
+    noise = np.random.default_rng(0).normal(0, 2, (row_count, 1, 1, 3))
+    data.inputs[:] = (data.inputs + noise).clip(0, 255)
+    return data
+
+
 @functools.cache
 def train_version_1():
     spec = ModelSpec(TASKS, f"{__name__}:create_backbone", input_shape=(SIDE, SIDE, 3))
