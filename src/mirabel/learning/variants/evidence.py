@@ -121,7 +121,7 @@ def is_condition_present(
             return False
         statistics, position = scenes[is_member].mean(axis=0), positions[is_member].mean(axis=0)
         noise = compute_noise(positions[is_member])
-        scene_count = np.count_nonzero(is_member)
+        scene_count = float(np.count_nonzero(is_member))
     else:
         return True
     if not is_drift:
