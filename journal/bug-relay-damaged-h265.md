@@ -11,5 +11,6 @@ flag.
 
 **Test.** `test_lost_transport_packets_drop_frames_until_a_keyframe`.
 
-**Cost.** Damage that no container reports
-stays undetected.
+**Open.** Damage that no container reports. With 50 bytes cut from a keyframe at 100 random offsets, the decoder noticed none, also with every one of its `err_detect` flags: arithmetic
+coding decodes any bytes to some picture. If the encoder adds each picture's MD5, `crccheck` finds all 100, so the relay now checks it
+(`test_h265_damage_is_dropped_if_pictures_have_a_checksum`). It costs nothing for a stream without one.

@@ -16,7 +16,27 @@ and FFmpeg returns a frame only once the next has begun. Without timestamps, eac
 
 **Cost.** Such frames can be over 0.5 s old, as their `time` shows. A connection's first two fragments still lose their older frames.
 
-**Open.** Timestamps that run slow cannot be told from a slow link. At 4% slow the relay sent 182 frames against 251 in 0.5.0, and at 60% slow 45 against 245.
-Forgiving that lag would bring back the wrong times. B-frames hold back more frames than `AgeLimit` allows for.
-It also takes stalls for fragments if they are longer than the time between them: on a link that was down for 3 s in every 4, MP4 frames
-were sent up to 3.2 s old, with their true times.
+## Four more cases
+
+- **Slow timestamps** looked like a slow link. But on a saturated link arrivals follow the bytes, so a keyframe delays the next frames, and on an idle one they follow the timestamps.
+  `DriftEstimator` fits both lines, and forgives the measured rate if the second fits four times better. It never raises that rate, so a link that slows later still shows.
+  A first version added each packet's size to its offset, and took a slow link with constant-rate MPEG-TS for a slow clock: times were 1.3 s late.
+- **B-frames** hold back more frames than the three that `AgeLimit` allowed for. The decoder now reports how many, and a reconnection waits until a new frame rate could have shown.
+- **Open GOPs:** a picture that is decoded after the keyframe and shown before it marked the whole group as damaged. No later picture refers to it, so only a loss there counts now.
+- **A flapping link's** stalls counted as fragments. A gap now counts for no more than four equal fragments have shown, and for nothing once packets have arrived steadily.
+
+Real `mirabel camera` processes with numbered H.264 frames, for 40 s, one run each:
+
+| Source | Before | Now |
+| --- | --- | --- |
+| RTSP, 4% slow: lines of 1,014, reconnections | 672, 2 | 960, 0 |
+| MPEG-TS, 60% slow: lines of 400, reconnections | 36, 3 | 383, 0 |
+| RTSP with three B-frames, 10 to 1 frame/s: lines of 137, reconnections, latest `time` | 82, 1, +6.0 s | 99, 0, +0.65 s |
+| MP4 and Matroska by frame, down for 3 s in 4: the oldest frame sent | 3.0 s | 0.54 s |
+| MP4 in fragments of 1 s, on that link | 3.3 s | 1.5 s |
+
+**Tests.** tests/camera/test_timing.py, from `test_camera_with_b_frames_may_lower_its_frame_rate` on, and `test_first_group_of_an_open_gop_stream_is_intact`.
+
+**Open.** If all frames have one size, a slow clock and a slow link give the same bytes at the same times, and a wrong `time` is worse than a dropped frame. Conversely, a queue of
+others' traffic that grows at an even rate from a connection's start now passes for a slow clock. A link that flaps before any regular fragments gives the arrivals of long fragments.
+Only the container's own boundaries differ, and FFmpeg does not report them.

@@ -12,3 +12,7 @@
 
 **Cost.** A camera without timestamps that falls to about one frame a second again loses its frames for `--timeout`, and is reconnected once.
 That is better than answers with a wrong time.
+
+**Why both stay open.** Without timestamps the relay has only bytes and their arrival times. A camera of 10 frames a second, behind a link that passes one frame each second, gives the
+same bytes at the same times as a camera that has fallen to one. Likewise a link at 60% of the rate equals a camera that paces 6 frames a second. One must be dropped and the other answered, so no rule is right for both.
+A saturated link could often be guessed from the arrival of single bytes, but that gives no capture time, and would drop every frame of a camera that skips frames to fit its link.

@@ -15,8 +15,8 @@ for H.264 on loopback.
 - An interval measured across frames with no timestamp put a program stream 0.10 s off. Only neighbours' steps count now.
 
 **Time.** A thread reads the packets, so that their arrival does not depend on decoding, and the newest packet shows how old a
-burst is. A slow clock and a slow link cannot be told apart, and a wrong `time` is worse than a dropped frame, so lag is never forgiven
-beyond 0.2%. Without timestamps, a slow link also looks like a camera that lengthens its exposure at night. Remembering the best frame rate
+burst is. A slow clock looks like a slow link, and a wrong `time` is worse than a dropped frame, so lag is forgiven
+beyond 0.2% only [if the frames' sizes show an idle link](bug-relay-drops-healthy-frames.md). Without timestamps, a slow link also looks like a camera that lengthens its exposure at night. Remembering the best frame rate
 would drop most frames every night, so that case stays open.
 
 **Check.** `MIRABEL_ALL_LINKS=1 pytest tests/camera/test_links.py` passes 32 combinations of source, codec and fault.

@@ -6,7 +6,13 @@ import av
 import pytest
 
 from mirabel.camera.source import VideoSource
-from tests.support.videos import FRAMES_PER_S, read_frame_number, write_numbered_video
+from tests.support.videos import (
+    FRAMES_PER_S,
+    add_numbered_stream,
+    create_numbered_frame,
+    read_frame_number,
+    write_numbered_video,
+)
 
 TS_PACKET_BYTES = 188
 
@@ -131,3 +137,41 @@ def test_segments_may_restart_their_continuity_counters(tmp_path):
     path = tmp_path / "video.m3u8"
     path.write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:6\n{segments}#EXT-X-ENDLIST\n")
     assert list_intact_indices(path) == list(range(260))
+
+
+def test_first_group_of_an_open_gop_stream_is_intact(tmp_path):
+    path = write_numbered_video(
+        tmp_path / "clip.ts", range(30), b_frame_count=3, x264_parameters="open-gop=1"
+    )
+    with av.open(path) as container:
+        offsets = [packet.pos for packet in container.demux() if packet.is_keyframe]
+    path.write_bytes(path.read_bytes()[offsets[1] :])
+    frames = VideoSource(str(path), 5.0, print).generate_frames()
+    numbers = [read_frame_number(frame.picture) for frame in frames if frame.picture]
+    assert numbers == list(range(10, 30))
+
+
+@pytest.mark.parametrize("b_frame_count", [1, 3, 5])
+def test_loss_in_an_open_gop_stream_gives_no_damaged_picture(tmp_path, b_frame_count):
+    path = write_numbered_video(
+        tmp_path / "clip.ts", range(60), b_frame_count=b_frame_count, x264_parameters="open-gop=1"
+    )
+    content, packets, generator = path.read_bytes(), read_packets(path), random.Random(0)
+    for _ in range(12):
+        start = generator.randrange(packets[8][0], packets[25][0], TS_PACKET_BYTES)
+        path.write_bytes(content[:start] + content[start + 7 * TS_PACKET_BYTES :])
+        assert list_intact_indices(path)[-20:] == list(range(40, 60))
+
+
+def test_h265_damage_is_dropped_if_pictures_have_a_checksum(tmp_path):
+    with av.open(path := tmp_path / "clip.hevc", "w") as container:
+        stream = add_numbered_stream(container, "libx265")
+        stream.cctx.options["x265-params"] += ":hash=1"
+        for index in range(12):
+            container.mux(stream.encode(create_numbered_frame(index)))
+        container.mux(stream.encode())
+    assert list_intact_indices(path) == list(range(12))
+    keyframe, *others = (content for _, content in read_packets(path))
+    for start in range(len(keyframe) - 1000, len(keyframe) - 100, 100):
+        path.write_bytes(keyframe[:start] + keyframe[start + 50 :] + b"".join(others))
+        assert list_intact_indices(path) == [10, 11]

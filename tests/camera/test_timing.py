@@ -4,7 +4,14 @@ import random
 
 import pytest
 
-from mirabel.camera.timing import STALE_AGE_S, AgeLimit, ArrivalClock, RateLimiter, TimestampClock
+from mirabel.camera.timing import (
+    STALE_AGE_S,
+    AgeLimit,
+    ArrivalClock,
+    DriftEstimator,
+    RateLimiter,
+    TimestampClock,
+)
 
 
 def simulate_link(speed, stalls=(), frame_count=3000, interval_s=0.1):
@@ -65,7 +72,7 @@ def list_stale_times(frames, has_fragments=False):
     clock, limit, stale_times_s = TimestampClock(), AgeLimit(has_fragments), []
     clock.add_frame(0.0, min(arrived_at_s - time_s for time_s, arrived_at_s in frames))
     for time_s, arrived_at_s in frames:
-        limit.add_packet(arrived_at_s)
+        limit.add_packet(arrived_at_s, time_s)
         limit.add_frame(time_s)
         if arrived_at_s - clock.add_frame(time_s, arrived_at_s) > limit.get_age_max_s():
             stale_times_s.append(time_s)
@@ -96,3 +103,78 @@ def test_repeated_stalls_are_not_taken_for_fragments(has_fragments):
 def test_rate_limit_keeps_its_rate(limit, expected_count):
     limiter = RateLimiter(limit)
     assert sum(limiter.accept_frame(round(index / 30, 3)) for index in range(300)) == expected_count
+
+
+def test_camera_with_b_frames_may_lower_its_frame_rate():
+    clock, limit = TimestampClock(), AgeLimit(has_fragments=False)
+    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10))]
+    for time_s, decoded_at_s in zip(times_s, times_s[6:], strict=False):
+        limit.add_frame(time_s, delay_count=4)  # the demuxer and the parser hold the other two
+        age_s = decoded_at_s - clock.add_frame(time_s, decoded_at_s)
+    assert age_s <= limit.get_age_max_s()
+
+
+def test_flapping_link_does_not_raise_the_age_limit_of_short_fragments():
+    limit = AgeLimit(has_fragments=True)
+    for index in range(200):  # the link works for the first second of every four
+        time_s = index / 10
+        limit.add_packet(time_s if time_s % 4 < 1 else time_s // 4 * 4 + 4, time_s)
+    assert limit.get_age_max_s() <= STALE_AGE_S + 0.1
+
+
+@pytest.mark.parametrize("frame_count", [1, 5, 10, 20])
+def test_link_that_begins_to_flap_does_not_raise_the_age_limit(frame_count):
+    limit = AgeLimit(has_fragments=True)
+    for index in range(900):
+        end_s = (index // frame_count + 1) * frame_count / 10
+        limit.add_packet(end_s if end_s < 14 or end_s % 7 < 1 else end_s // 7 * 7 + 7, index / 10)
+        limit.add_frame(index / 10)
+        assert limit.get_age_max_s() <= STALE_AGE_S + frame_count / 10 + 0.01
+
+
+def test_fragments_may_grow_with_the_frame_interval():
+    times_s = [index / 10 for index in (*range(200), *range(200, 1000, 2))]
+    frames = [
+        (time_s, times_s[index // 20 * 20 + 20]) for index, time_s in enumerate(times_s[:-20])
+    ]
+    assert max(list_stale_times(frames, has_fragments=True)) < 28.0
+
+
+def list_frame_errors(seed, clock_rate, speed, slow_from_s=0.0):
+    """Return each frame's estimated age and the error of its time, at 25 frames/s.
+
+    From `slow_from_s`, the link carries `speed` times the bitrate.
+    """
+    generator, clock, estimator = random.Random(seed), TimestampClock(), DriftEstimator()
+    keyframe_interval, keyframe_size = generator.choice([2, 10, 50]), generator.uniform(3, 20)
+    sizes = [
+        (1 if index % keyframe_interval else keyframe_size) * generator.randint(800, 1200)
+        for index in range(1500)
+    ]
+    sent_at_s, offset, results = 0.0, 0, []
+    for index, size in enumerate(sizes):
+        captured_at_s, offset = index / 25, offset + size
+        bytes_per_s = sum(sizes) / 60 * (speed if captured_at_s >= slow_from_s else 100)
+        sent_at_s = max(sent_at_s, captured_at_s) + size / bytes_per_s
+        arrived_at_s = sent_at_s + generator.uniform(0, 0.005)
+        estimator.add_packet(arrived_at_s, captured_at_s * clock_rate, offset)
+        time_s = clock.add_frame(captured_at_s * clock_rate, arrived_at_s, estimator.drift)
+        results.append((arrived_at_s - time_s, time_s - captured_at_s))
+    return results
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_camera_with_slow_timestamps_has_no_stale_frame(seed):
+    results = list_frame_errors(seed, 24 / 25, 100)
+    assert all(age_s <= STALE_AGE_S and abs(error_s) < 0.2 for age_s, error_s in results)
+    assert all(age_s < 0.1 for age_s, _ in list_frame_errors(seed, 0.4, 100)[100:])
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("speed", [0.5, 0.8, 0.96])
+@pytest.mark.parametrize(("clock_rate", "slow_from_s"), [(1.0, 0.0), (1.0, 20.0), (0.96, 20.0)])
+def test_slow_link_is_not_taken_for_slow_timestamps(seed, speed, clock_rate, slow_from_s):
+    results = list_frame_errors(seed, clock_rate, speed, slow_from_s)
+    delay_s = results[0][1]  # the least delay counts as none
+    assert results[-1][0] > STALE_AGE_S
+    assert all(error_s - delay_s < 0.3 for _, error_s in results)

@@ -6,7 +6,13 @@ import av
 import pytest
 
 from mirabel.camera.source import VideoSource
-from mirabel.camera.timing import STALE_AGE_S, AgeLimit, ArrivalClock, TimestampClock
+from mirabel.camera.timing import (
+    STALE_AGE_S,
+    AgeLimit,
+    ArrivalClock,
+    DriftEstimator,
+    TimestampClock,
+)
 from mirabel.common.errors import InputError
 from tests.support.known_issues import mark_known_issue
 from tests.support.video_links import check_faulty_link
@@ -32,35 +38,12 @@ def test_h265_damage_that_no_container_reports_is_dropped(tmp_path):
                 assert frame.picture is None or read_frame_number(frame.picture) == index
 
 
-@mark_known_issue("timestamps that run slow look like a slow link")
-def test_camera_with_slow_timestamps_has_no_stale_frame():
-    clock = TimestampClock()
+@mark_known_issue("if all frames have one size, slow timestamps look like a slow link")
+def test_camera_with_slow_timestamps_and_equal_frames_has_no_stale_frame():
+    clock, estimator = TimestampClock(), DriftEstimator()
     for index in range(1000):  # 24 frames/s, with the timestamps of 25
-        assert index / 24 - clock.add_frame(index / 25, index / 24) <= STALE_AGE_S
-
-
-@mark_known_issue("leading pictures lack their reference, and mark their group as damaged")
-def test_first_group_of_an_open_gop_stream_is_intact(tmp_path, monkeypatch):
-    monkeypatch.setattr("mirabel.camera.source.STALE_AGE_S", 60.0)
-    path = write_numbered_video(
-        tmp_path / "clip.ts", range(30), b_frame_count=3, x264_parameters="open-gop=1"
-    )
-    with av.open(path) as container:
-        offsets = [packet.pos for packet in container.demux() if packet.is_keyframe]
-    path.write_bytes(path.read_bytes()[offsets[1] :])
-    frames = VideoSource(str(path), 5.0, print).generate_frames()
-    numbers = [read_frame_number(frame.picture) for frame in frames if frame.picture]
-    assert numbers == list(range(10, 30))
-
-
-@mark_known_issue("the age limit does not allow for the frames that B-frames hold back")
-def test_camera_with_b_frames_may_lower_its_frame_rate():
-    clock, limit = TimestampClock(), AgeLimit(has_fragments=False)
-    times_s = [index / 10 for index in (*range(100), *range(100, 300, 10))]
-    for time_s, decoded_at_s in zip(times_s, times_s[6:], strict=False):
-        limit.add_frame(time_s)
-        age_s = decoded_at_s - clock.add_frame(time_s, decoded_at_s)
-    assert age_s <= limit.get_age_max_s()
+        estimator.add_packet(index / 24, index / 25, 1000 * index)
+        assert index / 24 - clock.add_frame(index / 25, index / 24, estimator.drift) <= STALE_AGE_S
 
 
 @mark_known_issue("with no timestamps, a much lower frame rate looks like a link that stalls")
@@ -70,10 +53,9 @@ def test_camera_without_timestamps_may_lower_its_frame_rate():
     assert {time_s for time_s in times_s if clock.add_frame(time_s) != time_s} <= {11.0, 12.0}
 
 
-@mark_known_issue("stalls that are longer than the time between them look like long fragments")
-def test_flapping_link_does_not_raise_the_age_limit_of_short_fragments():
+@mark_known_issue("with no regular fragments before them, stalls look like long fragments")
+def test_link_that_flaps_from_the_start_does_not_raise_the_age_limit_of_long_fragments():
     limit = AgeLimit(has_fragments=True)
-    for index in range(200):  # the link works for the first second of every four
-        time_s = index / 10
-        limit.add_packet(time_s if time_s % 4 < 1 else time_s // 4 * 4 + 4)
-    assert limit.get_age_max_s() <= STALE_AGE_S + 0.1
+    for index in range(200):  # fragments of 1 s, on a link that delivers them every 4 s
+        limit.add_packet(index // 40 * 4 + 4, index / 10)
+    assert limit.get_age_max_s() <= STALE_AGE_S + 1.1

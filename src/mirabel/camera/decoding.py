@@ -22,6 +22,7 @@ _DEFERRED_COUNT_MAX = 16
 _DAMAGE_PATTERN = re.compile(
     "concealing |error while decoding MB|Skipping invalid undecodable NALU|Error parsing NAL unit"
     "|The cu_qp_delta |CABAC_MAX_BIN|Error constructing the frame RPS|First slice in a frame"
+    "|.*mismatching checksum"
 )
 _MISSING_REFERENCE_PATTERN = re.compile("Frame num gap|Could not find ref with POC")
 
@@ -32,6 +33,7 @@ class DecodedFrame:
     position_s: float
     is_discontinuous: bool = False  # the timestamps have restarted
     display_matrix: bytes | None = None
+    delay_count: int = 0  # the packets that followed its own before it could be shown
 
 
 class FrameDecoder:
@@ -42,12 +44,15 @@ class FrameDecoder:
         self._context.flags |= Flags.output_corrupt
         if self._context.name == "mjpeg":  # it would return a truncated frame as an intact one
             self._context.options = {"err_detect": "explode"}
+        elif self._context.name == "hevc":  # only a picture's MD5, if it has one, shows all damage
+            self._context.options = {"err_detect": "crccheck"}
         self._timeline = timeline
         self._records = records
         # Each index is a packet's, in decoding order.
         self._index = -1
         self._keyframe_index = self._refresh_index = -1
         self._damaged_indices = {-1}  # nothing is intact before the first keyframe
+        self._lost_indices: set[int] = set()  # the damaged ones that may hide other packets
         self._pending_indices: set[int] = set()  # of packets that have given no picture yet
         self._loss_index: int | None = None  # of the last loss that no keyframe has followed
         self._dropped_count = 0  # of frames that were not yielded yet
@@ -83,6 +88,7 @@ class FrameDecoder:
 
     def _add_loss(self, index: int) -> None:
         self._damaged_indices.add(index)
+        self._lost_indices.add(index)
         self._loss_index = max(index, self._loss_index or 0)
 
     def _has_damage(self, index: int) -> bool:
@@ -113,6 +119,9 @@ class FrameDecoder:
             self._damaged_indices.add(index)
         if picture.key_frame or (is_key_packet and picture.pict_type == PictureType.NONE):
             self._start_group(index, index)
+            # In an open GOP, pictures that are decoded after the keyframe but shown before it
+            # refer to the previous group. No later picture refers to them.
+            self._damaged_indices &= {index, *self._pending_indices, *self._lost_indices}
         elif is_key_packet and self._context.name == "h264":
             # A gradual refresh begins here, so the previous one is complete.
             self._start_group(max(self._refresh_index, self._keyframe_index), index)
@@ -136,9 +145,8 @@ class FrameDecoder:
                 self._loss_index = None
         yield from self._drop_frames(self._dropped_count)
         is_discontinuous = self._timeline.add_frame(timestamp_s, self._get_interval_s())
-        yield DecodedFrame(
-            picture, self._timeline.position_s, is_discontinuous, self._display_matrix
-        )
+        position_s, delay_count = self._timeline.position_s, self._index - index
+        yield DecodedFrame(picture, position_s, is_discontinuous, self._display_matrix, delay_count)
 
     def _update_display_matrix(self, picture: av.VideoFrame) -> None:
         """An orientation in the bitstream lasts until a keyframe, but only one picture has it."""
@@ -157,6 +165,7 @@ class FrameDecoder:
             self._dropped_count += len(missing_indices)
         self._keyframe_index = keyframe_index
         self._damaged_indices = {i for i in self._damaged_indices if i >= keyframe_index}
+        self._lost_indices &= self._damaged_indices
 
     def _drop_frames(self, count: int) -> Iterator[DecodedFrame]:
         for _ in range(count):

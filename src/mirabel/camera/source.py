@@ -17,6 +17,7 @@ from mirabel.camera.timing import (
     STALE_AGE_S,
     AgeLimit,
     ArrivalClock,
+    DriftEstimator,
     PlaybackClock,
     Timeline,
     TimestampClock,
@@ -166,13 +167,20 @@ class _FrameTimer:
         self._timestamp_clock, self._playback_clock = TimestampClock(), PlaybackClock()
         self._arrival_clock = ArrivalClock()
         self._origin_s = opened_at_s  # the capture time of position 0, by the last intact frame
-        self._stale_since_s = math.inf
+        self._stale_since_s, self._stale_count = math.inf, 0
+        self._drift_estimator, self._byte_offset = DriftEstimator(), 0
 
     def add_packet(self, received: ReceivedPacket, earliest_arrival_s: float) -> None:
         self._arrived_at_s = received.arrived_at_s
-        self._age_limit.add_packet(received.arrived_at_s)
+        packet, timestamp_s = received.packet, received.timestamp_s
+        self._age_limit.add_packet(received.arrived_at_s, timestamp_s)
         if self._has_timestamps:
             self._source_time_s = earliest_arrival_s
+            # A container's offsets include its other streams and its padding.
+            offset = packet.pos or 0
+            self._byte_offset = offset if offset > 0 else self._byte_offset + packet.size
+            if timestamp_s is not None and not (self._is_paced or received.is_read_ahead):
+                self._drift_estimator.add_packet(self._arrived_at_s, timestamp_s, self._byte_offset)
         elif not received.is_read_ahead:
             self._source_time_s = self._arrival_clock.add_frame(received.arrived_at_s)
 
@@ -199,15 +207,21 @@ class _FrameTimer:
                 return due_at_s
         if not self._has_timestamps:
             return self._source_time_s
-        self._age_limit.add_frame(frame.position_s)
-        return self._timestamp_clock.add_frame(frame.position_s, self._source_time_s)
+        self._age_limit.add_frame(frame.position_s, frame.delay_count)
+        drift = self._drift_estimator.drift
+        return self._timestamp_clock.add_frame(frame.position_s, self._source_time_s, drift)
 
     def _check_freshness(self, captured_at_s: float) -> bool:
         now_s = time.monotonic()
         age_max_s = self._age_max_s if self._is_paced else self._age_limit.get_age_max_s()
         is_fresh = now_s - captured_at_s <= age_max_s
         self._stale_since_s = math.inf if is_fresh else min(self._stale_since_s, now_s)
-        if now_s - self._stale_since_s > self._timeout_s:
+        self._stale_count = 0 if is_fresh else self._stale_count + 1
+        # A lower frame rate shows only after the frames that were held, and two of its own.
+        count_min = (
+            0 if self._is_paced or not self._has_timestamps else self._age_limit.held_count + 2
+        )
+        if now_s - self._stale_since_s > self._timeout_s and self._stale_count > count_min:
             if self._is_live:
                 raise SourceError("the link or the decoder is slower than the stream")
             self._playback_clock = PlaybackClock()

@@ -4,6 +4,11 @@ import math
 from collections import deque
 from statistics import fmean
 
+import numpy as np
+from numpy.typing import NDArray
+
+Vector = NDArray[np.float64]
+
 STALE_AGE_S = 0.5
 GAP_MAX_S = 60.0  # a larger step of the timestamps is a discontinuity
 _BACKWARD_STEP_MAX_S = 1.0  # a smaller step back may be jitter, which says nothing about the delay
@@ -15,6 +20,12 @@ _CATCH_UP_RATE_MIN = 0.05  # seconds of backlog a second
 _HELD_FRAME_COUNT = 3  # FFmpeg's demuxer and parser hold a frame each; the third is a margin
 _FRAGMENT_GAP_MIN_S = STALE_AGE_S / 2
 _FRAGMENT_SAMPLE_COUNT = 4
+_DELAY_COUNT_MAX = 16  # of the frames that a codec reorders
+_STEADY_DURATION_S, _STEADY_JITTER_S = 0.8, 0.1
+_RATE_WINDOWS_S = (2.5, 10.0)
+_RATE_SAMPLE_COUNT_MIN, _RATE_SAMPLE_COUNT_MAX = 10, 1000
+_RATE_JITTER_MIN_S = 0.002
+_RATE_RESIDUAL_RATIO_MIN = 4.0
 
 
 class Timeline:
@@ -59,6 +70,53 @@ class Timeline:
         return max(0, round(step_s / self._interval_s) - 1 - self._untimed_count)
 
 
+class DriftEstimator:
+    """Measures by how much a camera's timestamps run slow, where that differs from a slow link.
+
+    On a saturated link, the arrival times follow the bytes, so a large frame delays the next ones.
+    On an idle link they follow the timestamps. Frames of one size do not tell the two apart.
+    """
+
+    def __init__(self) -> None:
+        self.drift = _CLOCK_DRIFT_MAX  # seconds of lag that a second of timestamps may add
+        self._samples: deque[tuple[float, float, int]] = deque(maxlen=_RATE_SAMPLE_COUNT_MAX)
+        self._fitted_at_s = -math.inf
+        self._drift_max = math.inf  # lag that begins to grow faster later is the link's
+        self._is_slow = False
+
+    def add_packet(self, arrived_at_s: float, timestamp_s: float, byte_offset: int) -> None:
+        self._samples.append((arrived_at_s, timestamp_s, byte_offset))
+        if arrived_at_s - self._fitted_at_s < STALE_AGE_S:
+            return
+        self._fitted_at_s, samples = arrived_at_s, np.array(self._samples)
+        for window_s in _RATE_WINDOWS_S:
+            window = samples[samples[:, 0] > arrived_at_s - window_s]
+            if len(window) >= _RATE_SAMPLE_COUNT_MIN:
+                self._fit_window(*(window - window.mean(axis=0)).T)
+        if self._is_slow:
+            self.drift = max(self._drift_max, _CLOCK_DRIFT_MAX)
+
+    def _fit_window(self, arrivals_s: Vector, timestamps_s: Vector, offsets: Vector) -> None:
+        """Each column has a mean of 0."""
+        if np.ptp(arrivals_s) < _RATE_WINDOWS_S[0] - STALE_AGE_S or not timestamps_s.any():
+            return
+        slope, residuals_s = _fit_line(timestamps_s, arrivals_s)
+        if np.ptp(residuals_s) > STALE_AGE_S / 2:
+            return
+        error = 2 * np.ptp(residuals_s) / np.ptp(timestamps_s)
+        self._drift_max = min(self._drift_max, float(slope - 1 + error + _CLOCK_DRIFT_MAX))
+        if slope - 1 - error > _CLOCK_DRIFT_MAX and offsets.any():
+            jitter_s = max(residuals_s.std(), _RATE_JITTER_MIN_S)
+            _, byte_residuals_s = _fit_line(offsets, arrivals_s)
+            self._is_slow |= bool(byte_residuals_s.std() > _RATE_RESIDUAL_RATIO_MIN * jitter_s)
+
+
+def _fit_line(inputs: Vector, outputs: Vector) -> tuple[float, Vector]:
+    """Return the slope and the residuals of a line through the origin."""
+    slope = float(inputs @ outputs / (inputs @ inputs))
+    return slope, outputs - slope * inputs
+
+
 class TimestampClock:
     """Gives the capture times of a stream that has timestamps.
 
@@ -66,14 +124,15 @@ class TimestampClock:
     """
 
     def __init__(self) -> None:
-        self._origin_s = math.inf
-        self._position_s = 0.0
+        self._arrived_at_s, self._position_s = math.inf, 0.0  # of the last frame with no delay
 
-    def add_frame(self, position_s: float, arrived_at_s: float) -> float:
-        drift_s = _CLOCK_DRIFT_MAX * (position_s - self._position_s)
-        self._origin_s = min(self._origin_s + drift_s, arrived_at_s - position_s)
-        self._position_s = position_s
-        return self._origin_s + position_s
+    def add_frame(
+        self, position_s: float, arrived_at_s: float, drift: float = _CLOCK_DRIFT_MAX
+    ) -> float:
+        captured_at_s = self._arrived_at_s + (1 + drift) * (position_s - self._position_s)
+        if arrived_at_s <= captured_at_s:
+            self._arrived_at_s, self._position_s = arrived_at_s, position_s
+        return min(captured_at_s, arrived_at_s)
 
 
 class ArrivalClock:
@@ -112,6 +171,65 @@ class ArrivalClock:
         return self._captured_at_s
 
 
+class FragmentMeter:
+    """Measures the duration of a live container's fragments from the gaps between packets.
+
+    A stall is a gap too, so no later gap counts for more than the shortest regular fragments.
+    """
+
+    def __init__(self) -> None:
+        self._arrived_at_s = self._fragment_at_s = math.inf
+        self._gaps_s: deque[float] = deque(maxlen=_FRAGMENT_SAMPLE_COUNT)
+        self._fragments: deque[tuple[float, int]] = deque(maxlen=_FRAGMENT_SAMPLE_COUNT)
+        self._packet_count = 0  # since the last gap
+        self._regular_fragment = (math.inf, 0)  # its duration and its packet count
+        self._lag_min_s = math.inf  # of an arrival after its timestamp
+        self._run_timestamp_s = self._run_lag_s = math.inf  # the start of packets with one lag
+        self._steady_lag_s = math.inf  # of a long run that had no backlog
+
+    def add_packet(self, arrived_at_s: float, timestamp_s: float | None) -> None:
+        gap_s, self._arrived_at_s = arrived_at_s - self._arrived_at_s, arrived_at_s
+        if gap_s > _FRAGMENT_GAP_MIN_S:
+            self._gaps_s.append(gap_s)
+            self._add_fragment(arrived_at_s - self._fragment_at_s, self._packet_count)
+            self._fragment_at_s, self._packet_count = arrived_at_s, 0
+        elif self._gaps_s and arrived_at_s - self._fragment_at_s > min(self._gaps_s):
+            self._gaps_s.clear()  # packets arrive steadily, so the gaps were stalls
+        self._packet_count += 1
+        if timestamp_s is not None:
+            self._add_lag(timestamp_s, arrived_at_s - timestamp_s)
+
+    def get_duration_s(self, frame_interval_s: float) -> float:
+        if self._steady_lag_s <= self._lag_min_s + 2 * _STEADY_JITTER_S:
+            return min(frame_interval_s, self._get_usual_gap_s())
+        # A muxer cuts by time or by frames, and the camera may lower its frame rate.
+        duration_s, packet_count = self._regular_fragment
+        return min(self._get_usual_gap_s(), max(duration_s, packet_count * frame_interval_s))
+
+    def _get_usual_gap_s(self) -> float:
+        """The longest gap may be a stall."""
+        return sorted(self._gaps_s)[-2] if len(self._gaps_s) > 1 else 0.0
+
+    def _add_fragment(self, duration_s: float, packet_count: int) -> None:
+        if duration_s > 0.0:
+            self._fragments.append((duration_s, packet_count))
+        if len(self._fragments) == _FRAGMENT_SAMPLE_COUNT:
+            durations_s, counts = zip(*self._fragments, strict=True)
+            if max(counts) == min(counts) > 1:
+                self._regular_fragment = min(self._regular_fragment, (max(durations_s), counts[0]))
+
+    def _add_lag(self, timestamp_s: float, lag_s: float) -> None:
+        """A long fragment's packets arrive together, so each has less lag than the one before."""
+        self._lag_min_s = min(self._lag_min_s, lag_s)
+        if abs(lag_s - self._run_lag_s) > _STEADY_JITTER_S:
+            self._run_timestamp_s, self._run_lag_s = timestamp_s, lag_s
+        elif (
+            timestamp_s - self._run_timestamp_s >= _STEADY_DURATION_S
+            and self._packet_count > _FRAGMENT_SAMPLE_COUNT
+        ):
+            self._steady_lag_s = min(self._steady_lag_s, lag_s)
+
+
 class AgeLimit:
     """Gives the age at which a stream's frame is stale, allowing for delays that are no backlog.
 
@@ -119,33 +237,30 @@ class AgeLimit:
     """
 
     def __init__(self, has_fragments: bool) -> None:
-        self._has_fragments = has_fragments
-        self._arrived_at_s = self._fragment_at_s = self._position_s = math.inf
-        self._gaps_s: deque[float] = deque(maxlen=_FRAGMENT_SAMPLE_COUNT)  # between fragments
-        self._step_s, self._interval_min_s = 0.0, math.inf
-        self._held_s = 0.0
+        self.held_count = _HELD_FRAME_COUNT  # the most frames that follow one before it is decoded
+        self._fragments = FragmentMeter() if has_fragments else None
+        self._position_s = math.inf
+        self._step_s, self._interval_s, self._interval_min_s = 0.0, 0.0, math.inf
 
-    def add_packet(self, arrived_at_s: float) -> None:
-        gap_s, self._arrived_at_s = arrived_at_s - self._arrived_at_s, arrived_at_s
-        if self._has_fragments and gap_s > _FRAGMENT_GAP_MIN_S:
-            self._gaps_s.append(gap_s)
-            self._fragment_at_s = arrived_at_s
-        elif self._gaps_s and arrived_at_s - self._fragment_at_s > min(self._gaps_s):
-            self._gaps_s.clear()  # packets arrive steadily, so the gaps were stalls
+    def add_packet(self, arrived_at_s: float, timestamp_s: float | None = None) -> None:
+        if self._fragments:
+            self._fragments.add_packet(arrived_at_s, timestamp_s)
 
-    def add_frame(self, position_s: float) -> None:
+    def add_frame(self, position_s: float, delay_count: int = 0) -> None:
+        """`delay_count` is that of `DecodedFrame`."""
+        held_count = _HELD_FRAME_COUNT + min(delay_count, _DELAY_COUNT_MAX)
+        self.held_count = max(self.held_count, held_count)
         step_s, self._position_s = position_s - self._position_s, position_s
         # A single short or long step may be jitter or a loss.
         short_s, long_s = sorted((step_s, self._step_s))
         self._step_s = step_s
         if short_s > 0.0:
-            self._interval_min_s = min(self._interval_min_s, long_s)
-            self._held_s = _HELD_FRAME_COUNT * (short_s - self._interval_min_s)
+            self._interval_s, self._interval_min_s = short_s, min(self._interval_min_s, long_s)
 
     def get_age_max_s(self) -> float:
-        # The longest gap may be a stall.
-        fragment_s = sorted(self._gaps_s)[-2] if len(self._gaps_s) > 1 else 0.0
-        return max(STALE_AGE_S + fragment_s, self._held_s)
+        fragment_s = self._fragments.get_duration_s(self._interval_s) if self._fragments else 0.0
+        held_s = self.held_count * (self._interval_s - self._interval_min_s)
+        return max(STALE_AGE_S + fragment_s, held_s)
 
 
 class PlaybackClock:
