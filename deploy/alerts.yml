@@ -29,12 +29,13 @@ groups:
         annotations:
           summary: "{{ $value }} gateways do not report. `mirabel status` names them."
 
+      # A round may wait 120 s for uploads. One that nothing waits for fires MirabelRoundsBlocked.
       - alert: MirabelRoundStalled
-        expr: max(mirabel_round_remaining_seconds and mirabel_frozen == 0) < -30
-        for: 1m
+        expr: max(mirabel_round_remaining_seconds and mirabel_frozen == 0) < -120
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: A round ended more than 30 s ago and has not been decided.
+          summary: A round ended more than 120 s ago and has not been decided.
 
       - alert: MirabelRoundsBlocked
         expr: min(mirabel_rounds_blocked) == 1
@@ -182,7 +183,7 @@ groups:
         annotations:
           summary: Half of the boxes that reported 10 minutes ago have stopped.
 
-  # These need a scrape of each box's /metrics.
+  # These need a scrape of each box's /metrics, as in the last job of prometheus.yml.
   - name: mirabel-boxes
     rules:
       - alert: MirabelBoxLate

@@ -15,3 +15,8 @@ scrape_configs:
     authorization: {credentials_file: viewer-credential}
     static_configs:
       - targets: [g0.example.net:8400]
+  # Optional, for the rules of the group mirabel-boxes. A box listens on loopback by default, so run
+  # this job in a Prometheus agent on the bus, with `remote_write`, or give the box a private address.
+  - job_name: mirabel-box
+    static_configs:
+      - targets: [127.0.0.1:9000]

@@ -8,7 +8,7 @@ import os
 import signal
 import socket
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -73,3 +73,13 @@ def test_systemd_does_not_stop_a_node_for_one_child_or_for_its_second_record(nod
     unit.read_string((Path(__file__).parents[2] / f"deploy/mirabel-{node}.service").read_text())
     assert unit["Service"].get("OOMPolicy") == "continue"
     assert "RequiresMountsFor" not in unit["Unit"]
+
+
+def test_stopping_server_has_time_to_answer_within_a_long_deadline(tmp_path, monkeypatch):
+    children = {name: Mock() for name in ("server", "agent", "trainer")}
+    monkeypatch.setattr(supervisor, "_Child", lambda name, *_: children[name])
+    for name in ("create_listener", "gc", "_Watchdog", "_supervise_children"):
+        monkeypatch.setattr(supervisor, name, MagicMock())
+    config = Mock(data_dir=tmp_path, fleet=Mock(deadline_ms=10_000))
+    supervisor._run_children(config, Mock(), Mock(), BoxHooks(), -1, None, [])
+    assert children["server"].stop.call_args.args[0] > 10

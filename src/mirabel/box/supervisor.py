@@ -34,7 +34,7 @@ from mirabel.security.credentials import read_credential
 logger = logging.getLogger(__name__)
 
 DATA_FORMAT_VERSION = 1
-STOP_TIMEOUT_S = 4.0  # for each of the server and the agent
+STOP_TIMEOUT_S = 4.0  # for the agent, and for the server beyond the deadline
 TRAINER_EXIT_TIMEOUT_S = 0.2
 # A child that keeps failing is restarted after a delay that doubles between these bounds.
 RESTART_DELAY_MIN_S = 0.1
@@ -226,7 +226,7 @@ def _run_children(
         stack.callback(trainer.kill_without_blocking)
         stack.callback(agent.stop, STOP_TIMEOUT_S)
         stack.callback(shared_state.set_serving_version, 0)
-        stack.callback(server.stop, STOP_TIMEOUT_S)
+        stack.callback(server.stop, STOP_TIMEOUT_S + config.fleet.deadline_ms / 1000)
         shared_state.set_label_log_end(Outbox(config.data_dir).find_next_position())
         shared_state.record_label_flush(time.monotonic())
         gc.freeze()

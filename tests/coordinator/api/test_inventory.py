@@ -280,3 +280,14 @@ async def test_box_beyond_the_manifests_limit_is_not_called_unknown(replica, mon
     result = await asyncio.to_thread(replica.operator.explain_box, "box-c", 1)
     assert result.explanation.endswith("only counts such boxes: 2 not_invited.")
     assert "not in this round's cohort" in result.later_report
+
+
+async def test_only_a_client_that_knows_camera_faults_gets_that_state(replica):
+    await send_report(replica, "box-a", drift=DriftStatus(cameras=(CameraStatus("a", "blank", 0),)))
+    (box,) = await wait_until_async(lambda: asyncio.to_thread(replica.operator.list_boxes))
+    assert box.state == "camera_fault"
+    _, body = await replica.send_request("GET", "/v1/boxes", url=replica.config.address.url)
+    assert [item["state"] for item in json.loads(body)["boxes"]] == ["serving"]
+    assert (
+        await asyncio.to_thread(run_command, "status", "--data-dir", replica.layout.directory)
+    ).stdout.count("1 camera_fault")

@@ -20,7 +20,7 @@ FIRING, PENDING = 'ALERTS{alertstate="firing"}', 'ALERTS{alertname="MirabelFroze
 
 # Each value is "start+increment per minute".
 HEALTHY = THREE_REPLICAS | {
-    "mirabel_round_remaining_seconds": "60+0",
+    "mirabel_round_remaining_seconds": "-119+0",  # it waits for uploads
     "mirabel_frozen": "0+0",
     "mirabel_canary_worse": "0+0",
     'mirabel_gateways{state="silent"}': "0+0",
