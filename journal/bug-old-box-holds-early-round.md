@@ -7,8 +7,9 @@
 
 **Cause:** The [wait for such a box](bug-old-box-on-slow-uplink.md) had an ordinary round's limit.
 
-**Fix:** In an early round it ends after 10 s, the longest that such a round waits for any reason.
-The same case then waited 10.1 s. A gateway also no longer takes a box with no drift for a slow one
+**A fix that was undone:** 0.6.0 ended that wait after 10 s. A box that needed longer then lost the round's labels, and the round had
+waited in vain. A loss is worse than a delay, so an early round again waits while such an upload progresses, for up to a period.
+A gateway also no longer takes a box with no drift for a slow one
 because an early round, in which it was not due, was late.
 
 **Rejected:** Giving a slow or unmeasured box a later end, so that it skips the early round. By its
@@ -17,11 +18,13 @@ and resets that weight with the round. The labels that raised its alarm are so u
 becomes early, and a box that skips the round loses them too. A frozen directive stops its trainer,
 but the labels that then arrive count in no round.
 
-**Cost:** A box that needs more than 10 s still loses that round's labels, and the round has waited in
-vain. Closing sooner needs each upload's progress at the replica, which only its gateway's process has.
+**Why one of the two remains:** The box has used up its labels before it sends, and [no reply undoes that](bug-old-box-loses-rejected-labels.md).
+They count only if this update does, and an update counts only in its own round. So the round either waits for the upload or loses them.
+
+**Cost:** Until that box is upgraded, the repair of a drift that it shares waits for its link: 17 s at 40 kbit/s.
 
 **Not reproduced:** That a freeze marks every such box as slow. A frozen round keeps a whole period,
 and a real box reported no late upload in a freeze of four periods.
 
-**Test:** `test_round_waits_for_an_old_box_while_its_upload_progresses`, whose early case expected
-120 s, and `test_late_early_round_marks_only_a_box_that_was_due_as_slow`.
+**Test:** `test_round_waits_for_an_old_box_while_its_upload_progresses`, `test_early_round_does_not_wait_for_an_old_box_that_it_then_omits`
+and `test_late_early_round_marks_only_a_box_that_was_due_as_slow`. The delay is `test_early_round_is_not_delayed_by_an_old_box_on_a_slow_link`.

@@ -13,8 +13,8 @@ catalog. A `publish` from another directory, or by 0.3.0, is still unknown to th
 before it stores a model, the version in which an index changed its name. Every label already has the version that
 answered its frame, so the trainer omits those from before the change, late ones included, and no format changed.
 
-**Cost.** One small file on each box. A class without a name, or a box that loses that file, has only the first
-protection. A late label of a new class is omitted too if its frame was answered before the change.
+**Cost.** One small file on each box. A box that loses that file has only the first protection, and [a class without a name](bug-unnamed-class-after-restore.md) needs a third.
+ A late label of a new class is omitted too if its frame was answered before the change.
 
 **Test.** `tests/coordinator/test_restored_state.py`: `test_index_of_a_later_task_stays_reserved`.
 `tests/box/agent/test_reused_indices.py` covers the box.

@@ -428,3 +428,13 @@ async def test_update_of_a_round_that_the_restore_lost_is_absent(replica, saved_
     await replica.send_upload(upload)
     await restore_backup(replica)
     assert (await replica.create_client("box-a").read_upload_status(upload)).state == "absent"
+
+
+async def test_later_versions_name_the_last_restore(replica):
+    assert not (await replica.create_client("a").read_current_model()).restored_version
+    await save_backup(replica)
+    await restore_backup(replica)
+    restored = await replica.create_client("a").read_current_model()
+    await publish_tasks(replica, TaskSpec("weather", 3))
+    pointer = await replica.create_client("a").read_current_model()
+    assert pointer.restored_version == restored.version < pointer.version

@@ -4,20 +4,10 @@ import json
 
 import safetensors.numpy
 
-from mirabel.box.storage.task_history import TaskHistory
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
-from mirabel.learning.model.spec import TaskSpec
 from tests.box.agent.conftest import box, fleet  # noqa: F401
 from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
 from tests.support.known_issues import mark_known_issue
-
-
-@mark_known_issue("a class with no name is known only by its index")
-def test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meaning():
-    history = TaskHistory(1)
-    for version, class_count in enumerate((3, 4, 3, 4), 1):  # the third is the restore
-        history = history.add_version(version, (TaskSpec("weather", class_count),))
-    assert 4 in [change.version for change in history.changes]
 
 
 @mark_known_issue("nothing outside its disk shows that the box never served the newer version")

@@ -21,6 +21,7 @@ class RejectedUpdate(Message, frozen=True):
     reason: str
     digest: str | None = None  # unknown if no replica had the update, or before release 0.4.0
     note: str | None = None  # "no_compute" if the update had no step
+    dropped_label_count: int = 0  # a box of 0.4.0 does not train on them again
 
 
 class VariantRecord(Message, frozen=True, kw_only=True):

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
@@ -61,3 +62,42 @@ async def test_labels_train_only_the_task_and_class_that_they_named(
     trainer = Trainer(box.data_dir, model, lambda _: learner, Mock(), Mock(), SharedState(model))
     trainer.accept_job(await box.receive_job(), 0.0)
     assert learner.add_examples.call_args.args[0].labels.tolist() == [1, *expected_labels]
+
+
+@pytest.mark.parametrize("is_parked", [False, True])
+@pytest.mark.parametrize(("is_restore", "expected"), [(True, [0]), (False, [0, 1])])
+async def test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meaning(
+    box, fleet, is_restore, expected, is_parked
+):
+    """A rollback keeps the meaning. A parked box never sees the model that lacks the class."""
+
+    def add_model(model, **changes):
+        digest = fleet.add_file(model.serialize(model.initialize_weights(len(fleet.pointers))))
+        return fleet.add_version(digest, command_version=len(fleet.pointers) + 1, **changes).version
+
+    first, *others = fleet.model.spec.tasks
+    larger = fleet.model.replace_tasks((replace(first, class_count=first.class_count + 1), *others))
+    await box.boot()
+    await box.wait_for_version(version := add_model(larger))
+    inputs, zeros = np.zeros((2, *larger.spec.input_shape), larger.input_dtype), np.zeros(2, int)
+    labels = np.array([0, first.class_count])
+    with contextlib.closing(LabelLogWriter(box.data_dir, 1 << 20)) as writer:
+        examples = Examples(inputs, zeros, labels, zeros > 0, zeros + version, zeros)
+        writer.append_record(LabelRecord(time.time(), examples))
+    changes = {"restored_version": version + 1} if is_restore else {}
+    job = await box.receive_job()
+    await box.stop()
+    learner = Mock()
+    trainer = Trainer(
+        box.data_dir, fleet.model, lambda _: learner, Mock(), Mock(), SharedState(larger)
+    )
+    trainer.accept_job(job, 0.0)
+    add_model(fleet.model, **changes)
+    if not is_parked:
+        await box.boot()
+        await box.wait_for_version(version + 1)
+    add_model(larger, **changes)
+    await box.boot()
+    await box.wait_for_version(version + 2)
+    trainer.accept_job(await box.receive_job(), 0.0)
+    assert learner.add_examples.call_args.args[0].labels.tolist() == labels[expected].tolist()

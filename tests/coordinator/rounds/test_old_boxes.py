@@ -1,11 +1,13 @@
 import asyncio
 import math
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from mirabel.coordinator.rounds.closing_rule import ClosingRule, RoundProgress, UploadActivity
 from mirabel.coordinator.rounds.old_boxes import SLOW_ROUND_COUNT, SlowOldBoxes, adapt_directive
+from mirabel.learning.exchange import updates
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.wire.boxes import Directive, ModelPointer, Report
 from tests.support.coordinators import run_embedded_replica
@@ -47,8 +49,7 @@ def test_old_box_without_a_drift_is_not_due_in_an_early_round():
 @pytest.mark.parametrize(
     ("is_old", "idle_s", "is_early", "expected_s"),
     [
-        (True, 0.1, False, 120),
-        (True, 0.1, True, 10),
+        *((True, 0.1, is_early, 120) for is_early in (False, True)),
         *((True, 3.0, is_early, 0) for is_early in (False, True)),
         *((False, 0.1, is_early, 2) for is_early in (False, True)),
     ],
@@ -106,3 +107,30 @@ async def test_only_an_old_box_that_has_yet_to_upload_gets_a_later_end(tmp_path)
         uploaded = await client.send_report(OLD_REPORT)
     assert old.remaining_s > current.remaining_s + period_s / 2
     assert uploaded.remaining_s <= current.remaining_s
+
+
+def test_early_round_does_not_wait_for_an_old_box_that_it_then_omits():
+    upload_duration_s = 17
+    activity = UploadActivity(started_box_ids=("old",), idle_s=0.1)
+    progress = RoundProgress(
+        {}, ("a", "b", "c"), [activity], lambda _: 0.0, math.inf, True, True, False, lambda _: True
+    )
+    rule = ClosingRule(120.0)
+    waited_s = next(s for s in range(200) if rule.should_close(progress, s))
+    assert waited_s <= 2 or waited_s >= upload_duration_s
+
+
+def create_old_update(model, seed):
+    """That release has the record's first nine fields."""
+    header, body = updates._split_payload(updates.create_random_update(model, seed))
+    return updates._pack_header(msgspec.structs.astuple(header.record)[:9], header.quantized) + body
+
+
+async def test_manifest_counts_the_labels_that_a_rejected_old_box_drops(tmp_path):
+    async with run_embedded_replica(tmp_path, shares_small_steps=False) as replica:
+        round_number, version = await replica.get_open_round()
+        for box_id, payload in {"old": create_old_update(replica.model, 1), "new": None}.items():
+            await replica.send_upload(replica.create_upload(box_id, round_number, version, payload))
+        manifest = await replica.decide_round(round_number)
+    counts = {item.box_id: item.dropped_label_count for item in manifest.rejected}
+    assert counts == {"old": 100 * replica.model.task_count, "new": 0}

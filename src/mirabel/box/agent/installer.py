@@ -38,6 +38,7 @@ from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.model import InvalidModelError
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.variants.cameras import NAMED_CAMERAS
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.report_timing import get_report_interval_s
@@ -341,7 +342,7 @@ class ModelInstaller:
             _log_fetch(file)
             history = self._read_task_history()
             tasks = store.read_architecture(model, sources[file].base).spec.tasks
-            if history.add_version(file.version, tasks) != history:
+            if self._extend_history(history, file, tasks) != history:
                 raise InvalidModelError(f"version {file.version} changes the meaning of a task")
             write_task_history(self._context.config.data_dir, history)
         store.delete_models({*store.list_models()} - kept_files)
@@ -421,7 +422,7 @@ class ModelInstaller:
                 # The server must be able to load it.
                 model = self._context.model.read_architecture(content)
                 model.deserialize(content, store.read_base)
-                history = history.add_version(file.version, model.spec.tasks)
+                history = self._extend_history(history, file, model.spec.tasks)
                 write_task_history(self._context.config.data_dir, history)
                 store.write_model(file, content)
         except (OSError, InvalidModelError) as error:
@@ -429,6 +430,17 @@ class ModelInstaller:
             store.expire_verifications()  # a damaged base may be the cause
             raise
         self._has_write_failed = False
+
+    def _extend_history(
+        self, history: TaskHistory, file: ModelFile, tasks: tuple[TaskSpec, ...]
+    ) -> TaskHistory:
+        pointer = self.planner.pointer
+        if pointer and (version := pointer.restored_version) and version <= file.version:
+            # After a later command, only the classes that every version has are known to be kept.
+            is_restored = pointer.command_version == version and file.variant == STABLE
+            kept_tasks = tasks if is_restored else self._context.model.spec.tasks
+            history = history.add_restore(version, kept_tasks)
+        return history.add_version(file.version, tasks)
 
     def _read_task_history(self) -> TaskHistory:
         """Without its file, as after an upgrade, the history starts with the stored models."""

@@ -14,8 +14,9 @@ from mirabel.wire.client import Upload
 
 def find_counted_labels(
     data_dir: Path, upload: Upload, log_end: LogPosition
-) -> tuple[LogPosition, LogPosition]:
-    """Return the start and the end of the run of records that has the update's counts.
+) -> tuple[LogPosition, LogPosition, bool]:
+    """Return the start and the end of the run of records that has the update's counts, and
+    whether it is the only such run.
 
     A run that reaches the update's round is preferred. Of several the first is taken, so that a
     few labels may count twice, but none is lost. With no run, the last two rounds' are unused.
@@ -23,7 +24,7 @@ def find_counted_labels(
     try:
         record = read_record(upload.payload)
     except (struct.error, msgspec.DecodeError, ValueError):
-        return log_end, log_end
+        return log_end, log_end, False
     expected = np.array([record.example_counts, record.wrong_counts])
     reader, total = LabelLogReader(data_dir), np.zeros_like(expected)
     starts, runs = {total.tobytes(): LogPosition(0, 0)}, []  # by the counts of earlier labels
@@ -37,4 +38,6 @@ def find_counted_labels(
         starts[total.tobytes()] = previous = reader.position
         if start := starts.get((total - expected).tobytes()):
             runs.append((age, start, reader.position))
-    return min(runs)[1:] if runs else (first, first)
+    age_min = min((run[0] for run in runs), default=0)
+    best = sorted(run[1:] for run in runs if run[0] == age_min)
+    return (*best[0], len(best) == 1) if best else (first, first, False)

@@ -87,7 +87,7 @@ class Outbox:
             self._report_missing_record()
         if record is None:
             return None, True, LabelOutcomes()
-        upload, labels = record.get_upload(), self._decode_labels(record)
+        upload, labels = record.get_upload(), self._decode_labels(record, reports_doubt=True)
         if whole and header and not whole.label_checksum and whole.digest == header.digest:
             labels = self._reconcile_labels(labels, self._decode_labels(header))
         if not record.label_checksum:
@@ -189,11 +189,13 @@ class Outbox:
             logger.warning("label_use_unknown", extra={"reason": error})
         return LabelOutcomes(*map(min, first, second))
 
-    def _decode_labels(self, record: _Record) -> LabelOutcomes:
+    def _decode_labels(self, record: _Record, reports_doubt: bool = False) -> LabelOutcomes:
         if (end := record.label_log_end) is None:
             return LabelOutcomes()
         if (start := record.label_log_start) is None:
-            start, end = find_counted_labels(self._data_dir, record.get_upload(), end)
+            start, end, is_exact = find_counted_labels(self._data_dir, record.get_upload(), end)
+            if reports_doubt and not is_exact:
+                logger.warning("label_use_unknown", extra={"reason": "0.4.0 did not record it"})
         exceptions, gaps = record.label_exceptions, record.label_gaps
         dropped_count, outlier_count = record.label_drop_counts
         return LabelOutcomes(

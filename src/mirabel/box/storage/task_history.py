@@ -33,6 +33,19 @@ class TaskHistory(Message, frozen=True):
     format: Literal[1]
     tasks: tuple[TaskSpec, ...] = ()  # the latest meaning of every index that a model has had
     changes: tuple[_IndexChange, ...] = ()
+    restored_version: int = 0  # the last that `add_restore` has had
+
+    def add_restore(self, version: int, kept_tasks: tuple[TaskSpec, ...]) -> Self:
+        """From `version` on, a class with no name keeps its meaning only if `kept_tasks` has it."""
+        if version <= self.restored_version:
+            return self
+        changes = [
+            _IndexChange(version, index, _get_label_limit(known, kept.class_count))
+            for index, (known, kept) in enumerate(zip(self.tasks, kept_tasks, strict=False))
+            if not known.class_names and kept.class_count < known.class_count
+        ]
+        changes = sorted([*self.changes, *changes], key=lambda change: change.version)
+        return replace(self, changes=tuple(changes), restored_version=version)
 
     def add_version(self, version: int, tasks: tuple[TaskSpec, ...]) -> Self:
         if not self.tasks:
@@ -94,4 +107,8 @@ def _compute_label_limit(old: TaskSpec, new: TaskSpec) -> int:
         return 0
     pairs = enumerate(zip(old.class_names, new.class_names, strict=False))
     class_count = next((index for index, (first, second) in pairs if first != second), 0)
-    return 1 << class_count if new.kind == "multi_label" and class_count else class_count
+    return _get_label_limit(new, class_count)
+
+
+def _get_label_limit(task: TaskSpec, class_count: int) -> int:
+    return 1 << class_count if task.kind == "multi_label" and class_count else class_count

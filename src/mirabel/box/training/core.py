@@ -106,6 +106,10 @@ class TrainerCore:
         self.job = job
         return self._learner is not previous_learner
 
+    def discard_learner(self) -> None:
+        """Make the next `accept_job` create a new one."""
+        self._learner = self._started = self.job = None
+
     def add_labels(self, examples: Examples, time_s: float, positions: Array) -> None:
         """Call this only while there is a `job`. `positions` is as in `UnusedLabels`."""
         if self._learner is None or self.job is None:

@@ -61,6 +61,7 @@ class Trainer:
         self._label_log = LabelLogReader(data_dir)
         self._label_time_s = -math.inf
         self._task_history = read_task_history(data_dir)
+        self._version = 0  # of the last job
         self._failed_files: set[ModelFile] = set()  # they are read again at the next job
         self._failures = FailureLog("training_model_load")
         self._log_failures = FailureLog("label_log_read")
@@ -84,6 +85,8 @@ class Trainer:
             self._read_labels(self._core.job, self._deferred_flushes, now_s)
         self._deferred_flushes = []
         self._failed_files.clear()
+        if job is not None:
+            self._review_task_history(job.base.version)
         if self._core.accept_job(job):
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
             self._task_history = read_task_history(self._data_dir)
@@ -120,6 +123,14 @@ class Trainer:
         if job and cameras and job.focus.is_alarmed:
             return min(wake_time_s, now_s + FRAME_POLL_INTERVAL_S)
         return wake_time_s
+
+    def _review_task_history(self, version: int) -> None:
+        """Among versions that the box has missed, a class may have been removed and added again."""
+        previous_version, self._version = self._version, version
+        if version > previous_version + 1:
+            history = read_task_history(self._data_dir)
+            if history.changes != self._task_history.changes:
+                self._core.discard_learner()
 
     def _replace_snapshot(self, snapshot: Snapshot | None) -> None:
         if snapshot is not None:

@@ -174,6 +174,8 @@ def explain_decided_round(box_id: str, manifest: Manifest) -> tuple[bool, str]:
             if manifest.status == "skipped":
                 cause = f"the round was skipped: {manifest.reason}"
             remarks = _REMARKS.get(rejected.reason, "") + _REMARKS.get(rejected.note or "", "")
+            if count := rejected.dropped_label_count:
+                remarks += f" It runs release 0.4.0, which has dropped the update's {count} labels."
             return False, f"Its update arrived, but {cause}.{remarks}"
     if manifest.status == "committed" and manifest.reason:
         return False, f"The round took no updates: {manifest.reason}."

@@ -182,6 +182,7 @@ def create_version(
         variants=variants,
         details=blobs.add_blob("details", content),
         command_version=head.current.command_version,
+        restored_version=head.current.restored_version,
     )
 
 

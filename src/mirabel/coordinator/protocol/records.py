@@ -8,6 +8,7 @@ adds fields, so the older ones are read as they are, and the newest is written.
 
 from typing import Literal, NamedTuple, Self
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from mirabel.common.structs import Message
@@ -66,7 +67,8 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
     version: int
     variants: tuple[StoredVariant, ...] = ()
     details: BlobKey | None = None  # a `VersionDetails`
-    command_version: int = 0  # as in `ModelPointer`
+    command_version: int = 0  # these two are as in `ModelPointer`
+    restored_version: int | UnsetType = UNSET
 
     @property
     def pointer(self) -> ModelPointer:
@@ -77,6 +79,7 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
             self.delta_base_digest,
             tuple(item.pointer for item in self.variants),
             command_version=self.command_version,
+            restored_version=self.restored_version,
         )
 
     @property

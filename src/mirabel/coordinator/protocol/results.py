@@ -51,6 +51,7 @@ def record_result(
                 item,
                 reason=result.rejected.get(item.box_id, default_reason),
                 note="no_compute" if item.box_id in result.stepless_box_ids else None,
+                dropped_label_count=result.consumed_label_counts.get(item.box_id, 0),
             )
             for item in skipped.rejected
             if item.box_id not in result.counted

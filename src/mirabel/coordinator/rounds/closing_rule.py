@@ -163,11 +163,10 @@ class ClosingRule:
         if not (missing_ids or has_queue):
             return True
         limit_s = self._limit_s
-        if progress.is_early:
-            limit_s = min(limit_s, EARLY_WAIT_MAX_S)
         if waited_s < limit_s and self._is_old_box_uploading(progress, missing_ids):
             return False
         if progress.is_early:
+            limit_s = min(limit_s, EARLY_WAIT_MAX_S)
             has_enough = has_enough_for_early_round(progress)
             if has_enough and not has_queue and _lacks_only_dropouts(progress, missing_ids):
                 return True

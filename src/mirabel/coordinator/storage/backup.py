@@ -177,7 +177,7 @@ def _plan_restore(
     """Record the restore as round `number`, which commits version `number`."""
     index, blobs = backup.index, NewBlobs(number)
     old, task_names = index.head.current, index.model.task_names
-    version = replace(old, version=number, command_version=number)
+    version = replace(old, version=number, command_version=number, restored_version=number)
     if old.details:
         details = msgspec.json.decode(backup.read_blob(old.details), type=VersionDetails)
         # A later version may have given any variant's number to another one.

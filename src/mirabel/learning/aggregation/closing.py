@@ -113,6 +113,8 @@ class RoundPlan(Message, frozen=True):
     stepless_box_ids: frozenset[str] = frozenset()  # serving left them no compute
     revoked: tuple[Variant, ...] = ()  # as in `Routing`
     shares_small_steps: bool = False
+    # By box of 0.4.0: the labels that it has used up, whatever becomes of its update.
+    consumed_label_counts: dict[str, int] = {}  # noqa: RUF012 (msgspec copies empty defaults)
 
     def list_sums(self) -> dict[int, dict[str, float]]:
         """Return each sum's coefficients, by box. A target with no shards has its own number."""
@@ -141,6 +143,7 @@ class RoundResult:
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
     stepless_box_ids: frozenset[str] = frozenset()  # as in `RoundPlan`
     has_small_part: bool = False  # one or two boxes made a part of a public model's step
+    consumed_label_counts: dict[str, int] = field(default_factory=dict)  # as in `RoundPlan`
 
 
 class RoundCloser:
@@ -170,7 +173,12 @@ class RoundCloser:
     def plan_round(self, base: BaseVersion, summaries: Mapping[str, UpdateSummary]) -> RoundPlan:
         has_variants = self._policy.variants.enabled
         stepless = frozenset(key for key, item in summaries.items() if not item.record.step_count)
-        plan = RoundPlan({}, {}, {}, has_variants, stepless)
+        consumed = {
+            key: sum(item.record.example_counts)
+            for key, item in summaries.items()
+            if not item.keeps_labels
+        }
+        plan = RoundPlan({}, {}, {}, has_variants, stepless, consumed_label_counts=consumed)
         contributor_ids = {
             key
             for key, item in summaries.items()
@@ -251,6 +259,7 @@ class RoundCloser:
                 rejected,
                 accuracies,
                 plan.stepless_box_ids,
+                consumed_label_counts=plan.consumed_label_counts,
             )
         parents = [item.parent for item in models.values()]
         table = VariantTable(advance_variants(base.table.variants, entries, parents), reference)
@@ -263,6 +272,7 @@ class RoundCloser:
             accuracies,
             plan.stepless_box_ids,
             has_small_part,
+            plan.consumed_label_counts,
         )
 
     def _add_target(

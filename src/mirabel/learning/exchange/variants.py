@@ -4,6 +4,8 @@ A version holds the stable model and up to `VARIANT_COUNT_MAX` variants. A box s
 of them. docs/variants.md has the design.
 """
 
+from msgspec import UNSET, UnsetType
+
 from mirabel.common.structs import Digest, Message
 
 STABLE = 0
@@ -47,6 +49,7 @@ class ModelPointer(Message, frozen=True):
     # Those above `COMMON_VARIANT_COUNT`, in a box's pointer. A box of 0.4.0 ignores this key.
     further_variants: tuple[VariantPointer, ...] = ()
     class_mix: tuple[bytes, ...] = ()  # as in `GateReference`
+    restored_version: int | UnsetType = UNSET  # the first of the last restore, since 0.8.0
 
     @property
     def models(self) -> dict[int, VariantPointer]:
