@@ -10,4 +10,7 @@
 
 **Test.** `test_late_labels_of_an_unknown_drift_stay_out_of_the_present_drift_s_variant`.
 
-**Cost.** The list is in memory. If the agent and the trainer both restart before the box's next counted update, such labels can still be trained on.
+**After a restart.** The list is in memory, so a restart of the agent and the trainer trained on such labels after all. An agent that starts on a variant now
+rebuilds it from the log's unused labels, and sends no job until then: `test_late_labels_stay_out_of_the_present_variant_after_a_reboot`.
+
+**Cost.** One read of the unused labels before the first job.

@@ -1,15 +1,11 @@
-"""Cameras that get or keep the wrong model, and late labels that train the wrong one."""
+"""Cameras that get or keep the wrong model, and a variant that goes untrained."""
 
-import numpy as np
 import pytest
 
-from mirabel.learning.model.examples import Examples
-from mirabel.learning.training.unused_labels import UsedLabels
-from mirabel.learning.variants.late_labels import describe_unused_labels
-from tests.learning.test_camera_evidence import create_night_bus, create_tilted_bus
+from tests.learning.test_camera_evidence import create_tilted_bus
 from tests.learning.test_label_turns import create_night_selector, list_turn_rounds
 from tests.support import conditions
-from tests.support.conditions import FRONT, TICK_S, TILT_VARIANT, Bus, draw_frames
+from tests.support.conditions import FRONT, TILT_VARIANT, Bus, draw_frames
 from tests.support.known_issues import mark_known_issue
 from tests.support.selection import NIGHT, Box, create_offer
 
@@ -20,21 +16,6 @@ def test_first_named_camera_of_a_model_that_trains_whole_starts_on_the_stable_mo
     if box.run(20, [0.8, 0.1], NIGHT) != 1:
         pytest.fail(f"variant during the drift = {box.selector.variant}")
     assert FRONT in box.selector.stable_cameras
-
-
-@mark_known_issue("the ended drifts of the label filter are only in memory")
-def test_late_labels_stay_out_of_the_present_variant_after_a_reboot():
-    bus = create_night_bus(labelled=(FRONT,))
-    frames, indices = draw_frames(bus.generator, "bright_fog", 100)
-    bus.post_labels(FRONT, frames, indices)
-    examples = Examples(frames, *[np.zeros(100, np.int64)] * 5)
-    bus.reboot()
-    for _ in range(4):
-        bus.run(TICK_S, "night", labelled=(FRONT,))
-        if bus.selector.needs_unused_labels(1, UsedLabels(), bus.now_s):
-            rows = describe_unused_labels([(examples, np.arange(1, 101))], UsedLabels())
-            bus.selector.observe_unused_labels(rows, 1, bus.now_s)
-    assert bus.selector.get_focus().label_filter.select_rows(examples).sum() == 0
 
 
 @mark_known_issue("only labels end a drift that keeps the signature")

@@ -5,7 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.learning.model.examples import CameraExamples, Examples
+from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, UNKNOWN_CAMERA
+from mirabel.learning.variants.late_labels import describe_unused_labels
 from tests.support.conditions import (
     DAY_REFERENCE,
     FRONT,
@@ -298,3 +300,20 @@ def test_wrong_labels_of_an_ended_drift_do_not_count_against_the_next_view():
         post_correct_labels(bus, "fog", 16)
     bus.run(TICK_S, "fog", "day")
     assert bus.selector.list_drifted_cameras() == []
+
+
+def test_late_labels_stay_out_of_the_present_variant_after_a_reboot():
+    bus = create_night_bus(labelled=(FRONT,))
+    frames, indices = draw_frames(bus.generator, "bright_fog", 100)
+    bus.post_labels(FRONT, frames, indices)
+    examples = Examples(frames, *[np.zeros(100, np.int64)] * 5)
+    bus.reboot()
+    for _ in range(4):
+        bus.run(TICK_S, "night", labelled=(FRONT,))
+        if bus.selector.needs_unused_labels(1, UsedLabels(), bus.now_s):
+            rows = describe_unused_labels([(examples, np.arange(1, 101))], UsedLabels())
+            bus.selector.observe_unused_labels(rows, 1, bus.now_s)
+    label_filter = bus.selector.get_focus().label_filter
+    assert label_filter.select_rows(examples).sum() == 0
+    own = Examples(draw_frames(bus.generator, "night", 100)[0], *[np.zeros(100, np.int64)] * 5)
+    assert label_filter.select_rows(own).all()

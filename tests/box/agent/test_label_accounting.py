@@ -9,7 +9,8 @@ from mirabel.box.storage import evicted_labels
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.common.files import write_atomically
 from mirabel.learning.training import unused_labels
-from tests.support.virtual_box import DAY, LARGER_MODEL, MODEL, run_box, run_round
+from mirabel.learning.training.learner import LocalLearner
+from tests.support.virtual_box import DAY, GLARE, LARGER_MODEL, MODEL, NIGHT, run_box, run_round
 
 HISTORY_ROUND_COUNT = 12
 
@@ -81,3 +82,28 @@ def test_full_disk_does_not_report_counted_labels_as_dropped(tmp_path, monkeypat
     monkeypatch.setattr(evicted_labels, "write_atomically", write_if_free)
     box = run_box(tmp_path, 0, 1 << 13, run_history)
     assert (box.coordinators.counted.sum(), box.count_dropped_labels()) == (3 * 96, 0)
+
+
+def test_box_that_boots_on_a_variant_trains_it_on_no_label_of_another_drift(tmp_path, monkeypatch):
+    def record_step(learner, step, original=LocalLearner.run_step):
+        brightnesses.extend(frame.mean() for frame in step.batch.inputs)
+        original(learner, step)
+
+    async def run_history(box):
+        await run_round(box)
+        box.brightness = NIGHT
+        for _ in range(5):
+            await box.run_processes()
+            box.add_labels(NIGHT, 30)
+            await run_round(box)
+        assert box.state.get_announcement().variant == 1
+        box.add_labels(GLARE, 40)
+        box.add_labels(NIGHT, 10)
+        await box.boot()
+        brightnesses.clear()
+        await run_round(box)
+        assert max(brightnesses) < DAY
+
+    brightnesses = []
+    monkeypatch.setattr(LocalLearner, "run_step", record_step)
+    run_box(tmp_path, 0, 1 << 20, run_history)

@@ -180,7 +180,8 @@ class Agent:
 
     def _send_job(self) -> None:
         self._is_job_due = False
-        self._channel.send_job(job := self._machine.get_job())
+        job = self._machine.get_job()
+        self._channel.send_job(None if self._selector.awaits_unused_labels else job)
         has_work = job is None or job.stop_time_s or job.trial or job.turn
         self._has_idle_job = not (has_work or self._selector.has_drift)
         if not self._labels.is_flushing:

@@ -127,7 +127,7 @@ class Trainer:
     def _review_task_history(self, version: int) -> None:
         """Among versions that the box has missed, a class may have been removed and added again."""
         previous_version, self._version = self._version, version
-        if version > previous_version + 1:
+        if version not in (previous_version, previous_version + 1):
             history = read_task_history(self._data_dir)
             if history.changes != self._task_history.changes:
                 self._core.discard_learner()

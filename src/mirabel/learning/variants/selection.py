@@ -118,7 +118,7 @@ class VariantSelector:
         self._clean_cameras = frozenset[int]()  # no evidence favours the served variant for these
         self._alarmed_cameras: list[int] = []  # of the one drift that the box is to learn
         self._has_new_input_alarm = False
-        self._late = LateLabels()
+        self._late, self._has_unknown_labels = LateLabels(), False
         self._corrections, self._is_untested = CorrectionDetector(), False
         self._revoked_variant, self._revoked_at_s = STABLE, -math.inf
         self._late_switch_count = 0
@@ -309,6 +309,7 @@ class VariantSelector:
             if tasks:
                 self._accept_untested_variant(variant, labelled, is_founder=True)
         is_restored = is_booting and bool(switch.task_indices)
+        self._has_unknown_labels |= is_restored
         self._restored_cameras = frozenset(range(NAMED_CAMERAS.stop * is_restored)) - clean
         self._booted_at_s = now_s
         self._apply_switch(switch, now_s, is_other_model)
@@ -421,14 +422,28 @@ class VariantSelector:
                 self.alarms.observe_camera_labels(key, examples.select_rows(rows), now_s)
         return examples.remove_rows(~is_usable)
 
+    @property
+    def awaits_unused_labels(self) -> bool:
+        """Whether the box has started on a variant, and its filter lacks the log's conditions."""
+        has_filter = self._has_unknown_labels and self.inputs.label_space is not None
+        return has_filter and self.has_own_drift
+
     def needs_unused_labels(self, round_number: int, used: UsedLabels, now_s: float) -> bool:
         """Return whether to read the log, and pass the result to `observe_unused_labels`."""
+        if self.awaits_unused_labels:
+            return True
         is_free = not self.has_own_drift and self.inputs.label_space is not None
         return is_free and self._late.begin_review(round_number, used.has_waiting_labels, now_s)
 
     def observe_unused_labels(self, rows: LabelRows, round_number: int, now_s: float) -> None:
+        is_awaited, self._has_unknown_labels = self.awaits_unused_labels, False
         if space := self.inputs.label_space:
-            self._late.finish_review(space, rows, *self._list_conditions(), round_number, now_s)
+            present, known = self._list_conditions()
+            if not is_awaited:
+                self._late.finish_review(space, rows, present, known, round_number, now_s)
+            elif row_count := len(rows.task_indices):
+                is_late = np.zeros(row_count, np.bool)
+                self._late.add_other_conditions(space, rows, is_late, present + known)
 
     def review_choice(self, now_s: float) -> None:
         """Act on the inputs and the alarms. Call this after new frames or labels, and regularly."""
