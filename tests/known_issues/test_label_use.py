@@ -1,4 +1,4 @@
-"""Labels that a restore, an old disk or a deletion loses or repeats, and boots that never serve."""
+"""Boots that never serve, or that keep expired frames."""
 
 import json
 
@@ -6,7 +6,7 @@ import safetensors.numpy
 
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
 from tests.box.agent.conftest import box, fleet  # noqa: F401
-from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
+from tests.box.storage.test_frames import list_kept_numbers, reboot_with_no_coverage
 from tests.support.known_issues import mark_known_issue
 
 
@@ -22,12 +22,9 @@ async def test_box_that_cannot_load_the_current_format_serves_after_a_reboot(box
     assert box.get_version() == 1
 
 
-@mark_known_issue("with one clock, a long stop cannot be told from a clock that is fast")
-def test_parked_box_with_no_coverage_expires_its_frames(tmp_path):
-    clock = Clock()
-    open_store(tmp_path, clock).add_requests([create_request(0)])
-    clock.wall_s, clock.error_s = clock.wall_s + 2 * 86_400, None
-    store = open_store(tmp_path, clock)
+@mark_known_issue("with one clock, a short stop cannot be told from a clock in local time")
+def test_parked_box_with_no_coverage_expires_its_frames_on_time(tmp_path, monkeypatch):
+    store, clock = reboot_with_no_coverage(tmp_path, monkeypatch, 86_400 + 3600)
     clock.advance(600)
     store.delete_expired()
     assert list_kept_numbers(store, 1) == []

@@ -1,11 +1,7 @@
 """Figures and warnings that a restart, an expiry or an error makes false."""
 
-import contextlib
-import time
-
 import msgspec
 
-from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.storage.outdated_state import OutdatedState
 from mirabel.learning.model.spec import TaskSpec
@@ -15,23 +11,7 @@ from tests.coordinator.test_outdated_state import store_gate_data_as_0_2_0
 from tests.support.clusters import SMALL_SPEC
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
-from tests.support.learning import create_data, serve_examples
 from tests.support.waiting import wait_until_async
-
-
-@mark_known_issue("a box keeps the counts of the live error only in memory")
-async def test_labels_that_a_box_had_not_reported_reach_the_live_error_after_a_reboot(box, fleet):  # noqa: F811
-    await box.boot()
-    await box.wait_for_version(1)
-    await box.stop()
-    examples = serve_examples(fleet.model, fleet.model.initialize_weights(1), create_data(5, 1), 0)
-    with contextlib.closing(LabelLogWriter(box.data_dir, 1 << 20)) as writer:
-        writer.append_record(LabelRecord(time.time(), examples))
-    for frame, label in zip(examples.inputs, examples.labels.tolist(), strict=True):
-        box.state.record_label(frame.tobytes(), 0, label, False, 1, 0)
-    await box.boot()
-    await box.wait_for_requests("/v1/reports", 3)
-    assert sum(sum(item.labelled) for item in fleet.reports[-1].earlier_counts) == 5
 
 
 @mark_known_issue("only the next round's manifest shows which release stored the gate's data")

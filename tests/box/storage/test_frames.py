@@ -521,3 +521,36 @@ def test_frames_of_shared_appends_are_stored_once_after_a_failure(
     assert queue.submit(lambda store: list_kept_numbers(store, 100)).result() == list(range(100))
     assert queue.get_store().stored_count == sum(sizes) - sizes[failing_index] == 100
     assert max(sizes) == 10
+
+
+def reboot_with_no_coverage(directory, monkeypatch, step_s, **settings):
+    clock = Clock()
+    (store := open_store(directory, clock, **settings)).add_requests([create_request(0)])
+    store.sync_files(is_final=True)
+    monkeypatch.setattr("mirabel.box.storage.frames._read_boot_id", lambda: "other")
+    clock.wall_s, clock.error_s = clock.wall_s + step_s, None
+    return open_store(directory, clock, **settings), clock
+
+
+def test_parked_box_with_no_coverage_expires_its_frames(tmp_path, monkeypatch):
+    store, clock = reboot_with_no_coverage(tmp_path, monkeypatch, 2 * 86_400)
+    for duration_s, expected in ((599, [0]), (1, [])):
+        clock.advance(duration_s)
+        store.delete_expired()
+        assert list_kept_numbers(store, 1) == expected
+    assert store.count_bytes() == 0
+
+
+@pytest.mark.parametrize(
+    ("boot_step_s", "later_step_s"),
+    [(13 * 3600, 0), (400 * 86_400, 0), (60, 2 * 86_400), (2 * 86_400, -2 * 86_400)],
+    ids=["local time", "corrupt", "set forward later", "corrected"],
+)
+def test_wrong_clock_after_a_reboot_deletes_no_frame(
+    tmp_path, monkeypatch, boot_step_s, later_step_s
+):
+    store, clock = reboot_with_no_coverage(tmp_path, monkeypatch, boot_step_s, expiry_s=3600)
+    clock.wall_s += later_step_s
+    clock.advance(3000)
+    store.delete_expired()
+    assert list_kept_numbers(store, 1) == [0]

@@ -113,6 +113,7 @@ class Agent:
             loop.remove_reader(self._channel.agent_socket)
             loop.remove_reader(self._context.shared_state.agent_descriptor)
             self._uploader.cancel_timer()
+            self._reporter.unreported.store_position()
             self._flush_state()
             await self._swaps.finish_recording(self._measure_clock_offset())
             await self._save_usage()

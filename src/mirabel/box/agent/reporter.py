@@ -11,6 +11,7 @@ from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
+from mirabel.box.agent.unreported_labels import UnreportedLabels
 from mirabel.box.agent.uploader import Uploader
 from mirabel.box.agent.witness import WitnessStore
 from mirabel.box.live_counts import LiveCountLedger
@@ -56,6 +57,7 @@ class Reporter:
         self._witnesses = WitnessStore(context.config.data_dir, context.disk)
         state = context.shared_state
         self._live_counts = LiveCountLedger(state.live_counters, state.live_count_ledger)
+        self.unreported = UnreportedLabels(context)
         self._signal, self._push_signal = Signal(), Signal()
         self._streams = StreamKeeper(context.client, self, self._interval_s)
         self._poll_timer: asyncio.TimerHandle | None = None
@@ -102,6 +104,7 @@ class Reporter:
         self._schedule_poll()
 
     async def run(self) -> None:
+        await self.unreported.restore_counts()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._streams.run())
             tasks.create_task(self._follow_pushes())
@@ -139,16 +142,19 @@ class Reporter:
     async def _send_report(self) -> None:
         client = self._context.client
         report = self._live_counts.attach_counts(self._create_report(self._demand))
+        self.unreported.record_sample(report.demand.sequence)
         report = self._witnesses.attach_witness(report)
         self._reported_round, self._announcement = report.upload_round, report.announcement
         try:
             directive = await client.send_report(report)
         except UnavailableError as error:
+            self.unreported.store_position()
             self._failures.record_failure(error)
             self._failed_time_s = time.monotonic()
             self._polls.record_failure(self._failed_time_s)
             return
         except RefusedError as error:
+            self.unreported.store_position()
             self._failures.record_failure(error)
             client.fail_over_from(client.current_url)
             await asyncio.sleep(REFUSAL_INTERVAL_COUNT * self._interval_s)
@@ -161,7 +167,7 @@ class Reporter:
             return
         self._failures.record_success()
         if self._is_superseded(directive):  # a push has overtaken the reply
-            self._live_counts.record_acknowledgement()
+            self._record_acknowledgement()
             return
         if self._pushed is not None and not self._pushed.is_newer_than(directive):
             self._pushed = None
@@ -173,9 +179,13 @@ class Reporter:
             # The replica may be cut off from the others.
             client.fail_over_from(client.current_url)
         else:
-            self._live_counts.record_acknowledgement()
+            self._record_acknowledgement()
         self._streams.record_reply(directive)
         self._finish_directive(directive, is_current)
+
+    def _record_acknowledgement(self) -> None:
+        self._live_counts.record_acknowledgement()
+        self.unreported.record_acknowledgement()
 
     def _is_superseded(self, directive: Directive) -> bool:
         """Another gateway's older directive is stale instead, and the box leaves that gateway."""
