@@ -1,4 +1,4 @@
-# INT8 probabilities differ from the float model's (open)
+# INT8 probabilities differ from the float model's (no bug)
 
 **Found by** an earlier release's known issues, which give a difference of up to 0.3. That figure was not measured again.
 
@@ -17,4 +17,8 @@ models with every layer in INT8 differed by 0.007 and 0.024, so the check reject
 `test_auto_limits_the_mean_loss_and_each_tasks` failed. That is in effect `--precision fp32`, which exists, and takes 3.8 times as
 long per row for ResNet-18 ([measured earlier](../docs/sizing.md#what-to-expect)). The change was undone. A looser bound was not tried.
 
-**Test.** `test_int8_probabilities_equal_the_float_models` is expected to fail.
+**Why it is no bug.** INT8 promises features within 20% of float32's, a bounded loss of accuracy under `auto`, and answers that the INT8 model reproduces and that name their precision.
+None of those is broken. The expected failure demanded equality to 1e-4, which no document promises and no 8-bit model can give, so it was removed with its known issue, and the manual states the difference.
+Features beyond the 20% [were a bug](bug-int8-features-at-night.md).
+
+**Tests.** `test_stated_feature_error_covers_a_tenth_of_the_brightness` and `test_auto_limits_the_mean_loss_and_each_tasks` check the promised bounds.
