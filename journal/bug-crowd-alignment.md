@@ -39,10 +39,12 @@ in twelve drifts, with 128 frames and three seeds. The rule was chosen on the fi
 | The stable model's answers also show a crowd | Mean gain in points, by seed | Cases that lose over 1 point | Over 10 points |
 | --- | --- | --- | --- |
 | Never, as before | 1.7, 2.0, 1.0 | 31 | 7 |
-| **If the confidence rises by under ten points** | 1.9, 2.5, 1.1 | 20 | 5 |
+| If the confidence rises by under ten points | 1.9, 2.5, 1.1 | 20 | 5 |
+| **The same, unless those answers lack the other classes** | 1.9, 1.9, 1.1 | 21 | 6 |
 | Always | 1.8, 2.0, 1.4 | 15 | 4 |
 
-None changed any of the 108 cases with all classes, which gained 10.5 points. The last also withholds a severe drift's step from every bus whose class mix is a little uneven, if the task has few classes.
+None changed any of the 108 cases with all classes, which gained 10.5 points. The second and the last also withhold a severe drift's step from a bus whose class mix is a little uneven, if the task has few classes.
+The second did so on a real box of the main job's test, whose stable model gave one class to 99% of the frames.
 
 **Open: a severe drift that favours the crowd's class.** With a damaged cable, the stable model gave one class to 54 to 70% of frames of all classes, and alignment gained 30 to 42 points. On frames of that class alone it gave it to 78%, and the
 step lost 50 points. The aligned answers then had that class 28% of the time, as those of a mixed camera may. The change in confidence on the lost answers did not separate them either: 0.07 and 0.09 in two cases that lost 22 and 17 points,

@@ -136,3 +136,8 @@ def test_alignment_that_loses_more_of_a_dominant_class_is_also_withheld():
 
 def test_mild_drift_whose_aligned_answers_have_the_gate_s_mix_has_no_crowd():
     assert estimate_mild_drift(aligned_count=9) is not None
+
+
+def test_stable_answers_of_one_class_show_no_crowd_although_the_confidence_rises_little():
+    arrays = [item[None] for item in (create_answers(1), create_answers(0.25), MIXED)]
+    assert not may_lose_answers([TaskSpec("task", 10)], *arrays, is_mild=True)

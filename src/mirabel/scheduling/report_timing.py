@@ -20,6 +20,9 @@ CHANGE_FRACTION = 0.25
 # reports to a burst of this size, and then to one per two steady intervals.
 CHANGE_REPORT_COUNT_MAX = 4
 FLUSH_LABEL_COUNT = 16
+URGENT_TICK_FRACTION = (
+    0.2  # between the flushes of a box whose alignment is due in a shortened round
+)
 IDLE_INTERVAL_COUNT = 3  # between flushes; the server wakes the agent for labels that may alarm
 STANDBY_DELAY_FACTOR = 2
 

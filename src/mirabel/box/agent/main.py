@@ -36,7 +36,12 @@ from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import NEWEST_FORMAT
 from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
-from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
+from mirabel.scheduling.report_timing import (
+    FLUSH_LABEL_COUNT,
+    URGENT_TICK_FRACTION,
+    get_tick_interval_s,
+    is_flush_due,
+)
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.security.attestations import AttestationVerifier
 from mirabel.security.credentials import read_credential
@@ -84,9 +89,11 @@ class Agent:
         self._tick_interval_s = get_tick_interval_s(config.fleet.round_period_s)
         self._is_job_due = False  # it waits for the reply to a report, or for the next tick
         self._has_idle_job = False  # the last one sent
+        self._has_open_job = False  # the same job, whose round still takes an update
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
         self._usage_signal, self._directive_signal = Signal(), Signal()
+        self._urgency_signal = Signal()
 
     async def run(self) -> None:
         """Run until cancelled, and then save what is still only in memory."""
@@ -99,6 +106,7 @@ class Agent:
         self._tasks.create_task(self._labels.run(self._flush_state))
         self._tasks.create_task(self._swaps.sync_periodically(self._context.disk))
         self._tasks.create_task(self._save_usage_on_signal())
+        self._tasks.create_task(self._flush_urgent_labels())
         self._tasks.create_task(self._cameras.save_on_change(self._context.disk))
         if self._context.config.server.stored_frames is not None:
             self._tasks.create_task(self._read_coordinator_clock())
@@ -138,9 +146,20 @@ class Agent:
             self._usage_signal.notify()
 
     def _is_flush_due(self, now_s: float) -> bool:
-        label_count = sum(self._context.shared_state.labelled) - self._observed_label_count
         period_s, elapsed_s = self._context.config.fleet.round_period_s, now_s - self._flush_time_s
-        return is_flush_due(period_s, label_count, elapsed_s, self._is_idle())
+        return is_flush_due(period_s, self._count_waiting_labels(), elapsed_s, self._is_idle())
+
+    def _count_waiting_labels(self) -> int:
+        return sum(self._context.shared_state.labelled) - self._observed_label_count
+
+    async def _flush_urgent_labels(self) -> None:
+        """A doubtful alignment waits for labels, and a shortened round may end within one tick."""
+        while True:
+            await self._urgency_signal.wait()
+            while self._has_open_job and self._machine.is_urgent:
+                await asyncio.sleep(URGENT_TICK_FRACTION * self._tick_interval_s)
+                if self._count_waiting_labels() >= FLUSH_LABEL_COUNT:
+                    self._flush_state()
 
     def _is_idle(self) -> bool:
         """Return whether the trainer has nothing to do, and a new job would not change that."""
@@ -183,6 +202,7 @@ class Agent:
         self._is_job_due = False
         job = self._machine.get_job()
         self._channel.send_job(None if self._selector.awaits_unused_labels else job)
+        self._has_open_job = job is not None and job.stop_time_s is not None
         has_work = job is None or job.stop_time_s or job.trial or job.turn
         self._has_idle_job = not (has_work or self._selector.has_drift)
         if not self._labels.is_flushing:
@@ -250,6 +270,8 @@ class Agent:
         if machine.is_urgent and not was_urgent:
             self._drift.observe_cameras(time.monotonic())
             is_routine = False
+            if directive.model.trains_scales:
+                self._urgency_signal.notify()
         if is_new_round:
             is_early = machine.is_early() and not directive.frozen
             self._installer.defer_unchanged_model(directive.remaining_s if is_early else 0.0)

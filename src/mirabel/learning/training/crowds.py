@@ -4,7 +4,7 @@ A drift makes the stable model favour some classes, and alignment removes that b
 just those classes it can only lose right answers, and nothing shows what it does to the others.
 Alike answers of the stable model prove nothing, since a severe drift gives them too, but answers
 that are still alike after the alignment do. In a mild drift, those of the stable model also show
-how large a crowd is that the alignment has partly lost.
+how large a crowd is that the alignment has partly lost, unless they have hardly any other class.
 """
 
 import math
@@ -42,7 +42,8 @@ def may_lose_answers(
         kinds = [TaskSpec(task.name, kind="count") if task.kind == "detection" else task]
         before, after, gate = ([*list_indicators(kinds, labels[None])] for labels in rows)
         groups = zip(before, after, gate, strict=True)
-        loses_crowd = any(_loses_crowd(*x, standard_error_count, is_mild) for x in groups)
+        is_trusted = is_mild and not _lacks_categories(before, gate)
+        loses_crowd = any(_loses_crowd(*x, standard_error_count, is_trusted) for x in groups)
         if loses_crowd or _lacks_categories(after, gate):
             return True
     return False
