@@ -153,3 +153,35 @@ def test_every_rule_has_a_planted_violation():
     rules = set(re.findall(r'add_violation\(\s*"([^"]+)"', source))
     assert len(rules) > 40
     assert rules <= MUTATIONS.keys()
+
+
+def check_disks(*disks):
+    updates = {item.round: item for disk in disks for item in disk.updates}
+    manifests = [
+        {"round": number, "reason": None, "updates": [{"box_id": "box", "digest": item.digest}]}
+        for number, item in updates.items()
+    ]
+    views, result = [ManifestView("replica", 0, 0, manifests)], Result()
+    check_label_use(History(1, Traffic(), manifest_views=views, box_disks=[*disks]), {}, result)
+    return list(result.violations)
+
+
+def create_update(round_number, start, stop):
+    used = UsedLabels(start, []), UsedLabels(stop, [])
+    return StoredUpdate(round_number, str(round_number), stop - start, False, *used)
+
+
+@pytest.mark.parametrize(("skipped_end", "expected_rules"), [(4, []), (5, ["labels lost"])])
+def test_old_disk_skips_only_the_labels_that_its_original_counted(skipped_end, expected_rules):
+    labels, first = [create_label(position) for position in range(1, 7)], create_update(1, 0, 2)
+    original = BoxDisk("box", labels, 0, [first, create_update(2, 2, 4)], [0])
+    copy = BoxDisk("box", labels, 6, [first, create_update(3, skipped_end, 6)], [0])
+    assert check_disks(original, copy) == expected_rules
+
+
+@pytest.mark.parametrize(("start", "expected_rules"), [(2, []), (4, ["labels lost"])])
+def test_labels_of_an_undone_round_must_count_again(monkeypatch, start, expected_rules):
+    monkeypatch.setattr("tools.promise_check.label_checks.list_lost_rounds", lambda _: {2})
+    updates = [create_update(1, 0, 2), create_update(2, 2, 4), create_update(9, start, 6)]
+    labels = [create_label(position) for position in range(1, 7)]
+    assert check_disks(BoxDisk("box", labels, 0, updates, [0])) == expected_rules

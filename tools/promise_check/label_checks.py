@@ -1,5 +1,6 @@
 """No label reaches another frame, and each accepted one counts once or is reported as dropped."""
 
+import itertools
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
@@ -101,16 +102,40 @@ def list_counted_updates(disk: BoxDisk, rounds: dict[str, int]) -> list[StoredUp
     return list(updates.values())
 
 
-def compute_balance(disk: BoxDisk, rounds: dict[str, int]) -> Balance | None:
+def list_labels_used_on_other_disks(history: History, disk: BoxDisk) -> set[tuple[int, LabelKey]]:
+    """A copy of a disk may skip a label that a counted update of the original has passed."""
+    rounds, labels = index_counted_rounds(history, disk.box_id), set()
+    for other in history.box_disks:
+        if other is disk:
+            break
+        if other.box_id == disk.box_id:
+            positions = np.array([label.position for label in other.labels], np.int64)
+            own_digests = {item.digest for item in disk.updates}
+            for update in list_counted_updates(other, rounds):
+                if update.digest not in own_digests:
+                    used = itertools.compress(other.labels, find_used(update.after, positions))
+                    labels.update((label.position, get_label_key(label)) for label in used)
+    return labels
+
+
+def compute_balance(history: History, disk: BoxDisk) -> Balance | None:
     """Return `None` if the disk has no update of this release."""
     if not (updates := [item for item in disk.updates if item.before]):
         return None
     positions = np.array([label.position for label in disk.labels], np.int64)
-    last = updates[-1]
+    last, rounds = updates[-1], index_counted_rounds(history, disk.box_id)
+    # A box trains again on the labels of undone rounds, once it has heard of the restore.
+    if last.round > max(lost_rounds := list_lost_rounds(history), default=0):
+        rounds = {key: number for key, number in rounds.items() if number not in lost_rounds}
     is_unused = ~find_used(last.after if last.digest in rounds else last.before, positions)
     is_logged = np.array([is_in_log(disk, label) for label in disk.labels], bool)
+    others = list_labels_used_on_other_disks(history, disk)
+    is_skipped = np.array([(x.position, get_label_key(x)) in others for x in disk.labels], bool)
+    is_skipped &= ~is_unused & (np.arange(len(positions)) < disk.inherited_count)
+    for update in list_counted_updates(disk, rounds):
+        is_skipped &= find_used(update.before, positions) | ~find_used(update.after, positions)
     return Balance(
-        int((~find_used(updates[0].before, positions)).sum()),
+        int((~find_used(updates[0].before, positions) & ~is_skipped).sum()),
         sum(item.label_count for item in list_counted_updates(disk, rounds)),
         int((is_unused & is_logged).sum()),
         int((is_unused & ~is_logged).sum()),
@@ -122,7 +147,7 @@ def check_label_use(history: History, exports: dict[int, Export], result: Result
     for index, disk in enumerate(history.box_disks):
         rounds = index_counted_rounds(history, disk.box_id)
         text = f"{disk.box_id} with disk {index}"
-        if (balance := compute_balance(disk, rounds)) is None:
+        if (balance := compute_balance(history, disk)) is None:
             continue
         if (missing_count := balance.count_missing(disk)) > 0:
             description = f"{text}: {missing_count} of {balance}; {disk.dropped_count} dropped"

@@ -347,7 +347,7 @@ def count_label_twice(history: History) -> None:
 def lose_label(history: History) -> None:
     """One more label is used up than the updates have counted and the box has reported."""
     disk, update = list_label_updates(history)[-1]
-    balance = compute_balance(disk, index_counted_rounds(history, disk.box_id))
+    balance = compute_balance(history, disk)
     disk.dropped_count += min(balance.count_missing(disk), 0)
     update.label_count -= 1
 

@@ -22,7 +22,7 @@ from tools.promise_check.deployment_faults import DeploymentSchedule
 from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.fleet_client import FleetClient
 from tools.promise_check.history import DRAIN_STEP, History, Traffic
-from tools.promise_check.label_checks import compute_balance, index_counted_rounds
+from tools.promise_check.label_checks import compute_balance
 from tools.promise_check.stalls import parse_stalls
 from tools.promise_check.stores import read_stores
 
@@ -100,7 +100,7 @@ async def record_run(
 def has_evicted_labels(history: History) -> bool:
     """Return whether a trainer may hold labels that no log has, and that it has yet to use."""
     for disk in (item for item in history.box_disks if item.is_current):
-        balance = compute_balance(disk, index_counted_rounds(history, disk.box_id))
+        balance = compute_balance(history, disk)
         if balance and balance.evicted_count and balance.count_missing(disk) > 0:
             return True
     return False
