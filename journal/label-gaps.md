@@ -41,7 +41,7 @@ their rows repaid it: with a small model and 2,400 labels, a step took 577 to 73
 
 `tests/box/agent/test_label_faults.py` fails, kills or cuts the power at each file operation of the four processes, on a virtual clock.
 Its judge records the frames of each step, and takes a label as counted only if a counted update drew it. It catches six planted bugs.
-CI runs one seed for each of 44 steps; `MIRABEL_LABEL_SEED_COUNT` raises that. It passed with 8, and with 4 for a compaction's steps.
+CI runs one seed for each of 57 steps; `MIRABEL_LABEL_SEED_COUNT` raises that. It passed with 8, and with 4 for a compaction's steps.
 
 ## What remains
 

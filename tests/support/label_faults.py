@@ -17,7 +17,14 @@ def classify_file(path):
     name = path.name[1:].rsplit(".", 2)[0] if path.suffix == ".tmp" else path.name
     if path.parent.name == "labels":
         return Path(name).suffix[1:] or ("segment" if name.isdigit() else name)
-    is_tracked = "update" in name or name in ("labels", "label_position.json", "data")
+    if path.parent.name == "label_index":
+        return "index"
+    is_tracked = "update" in name or name in (
+        "labels",
+        "label_index",
+        "label_position.json",
+        "data",
+    )
     return name if is_tracked else None
 
 
@@ -32,7 +39,7 @@ class FaultyDisk:
         self.choose_fault = lambda step: None
         self.process, self.is_dead = "agent", False
         self.unreadable_paths = set()
-        self._directories = (data_dir, data_dir / "labels")
+        self._directories = (data_dir, data_dir / "labels", data_dir / "label_index")
         self._links = data_dir.with_name("links")  # so that no inode is reused
         self._links.mkdir()
         self._names, self._contents = {}, {}  # the durable inodes by directory, and their bytes
@@ -41,6 +48,7 @@ class FaultyDisk:
             patch.setattr(Path, name, self._wrap(name, getattr(Path, name), lambda x, *_, **__: x))
         patch.setattr(os, "truncate", self._wrap("truncate", os.truncate, lambda x, _: x))
         patch.setattr(os, "pwrite", self._wrap("pwrite", os.pwrite, _get_descriptor_path))
+        patch.setattr(os, "write", self._wrap("write", os.write, _get_descriptor_path))
         patch.setattr(os, "fsync", self._wrap("fsync", self._sync_file, _get_descriptor_path))
         create_file = self._wrap("create", tempfile.mkstemp, _get_temporary_path)
         patch.setattr(tempfile, "mkstemp", create_file)

@@ -45,6 +45,12 @@ OPERATIONS = {
     ("agent", "refused_update"): "open",
     ("agent", "label_position.json"): "unlink",
     ("agent", "update_dropped_count"): "unlink",
+    ("supervisor", "label_index"): "iterdir",
+    ("server", "label_index"): "iterdir",
+    ("server", "index"): "write unlink",
+    ("trainer", "index"): "open",
+    ("agent", "label_index"): "iterdir fsync",
+    ("agent", "index"): "open unlink",
 }
 STEPS = [(name, x, kind) for (name, kind), text in OPERATIONS.items() for x in text.split()]
 COMPACTION_STEPS = [
