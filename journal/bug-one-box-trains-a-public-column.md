@@ -12,4 +12,4 @@ Zeroing it is not enough: a softmax's gradients add up to zero over the classes,
 **Test.** `test_column_of_a_class_that_one_box_trained_does_not_change_in_a_public_step`, in `tests/learning/test_head_privacy.py`.
 
 **Cost.** One byte for each class in a summary. A class that under three boxes label trains the public backbone, but not its column. A summary from an earlier release counts for every column of its heads.
-[The errors after one round](short-third-update.md) are in the column "With columns".
+On photographs, [the error after one round](short-third-update.md) rose by at most 0.9 point.

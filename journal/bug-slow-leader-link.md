@@ -12,12 +12,15 @@ In one run each, the same minute then had 4 commits and 79 receipts at 350 ms, a
 **Cost.** Each member answers one more status request a second, and the leader one more read. The replicas have a new route, `round-trip`;
 a replica of an earlier release neither transfers the leadership nor receives it.
 
-**What remains.** The handshake ends at a TCP proxy, so a delay behind one is not measured
-(`test_majority_serves_reads_beside_a_slow_leader_behind_a_proxy`, with 600 ms each way). By the code, neither is a delay on etcd's port alone.
+**Behind a proxy.** The handshake ends at a TCP proxy, so with 150 ms each way behind one the slow replica led for good. The leader now also sends each peer's etcd member a TLS `ClientHello`, and
+takes the time until the reply from the kernel. A request to the API port would have counted the wait for a busy replica, and moved the leadership in a flood.
+The check that precedes the measurement now takes two reads: one alone took 0.1 s in every check of a run, on a round trip of 0.3 s.
+
+**What remains.** With 600 ms each way no write succeeds, and the reseed after the stall timeout comes before three checks have ended.
 
 Independent tests (models) left two more limits as leads, and did not show either as a broken promise:
 
 - With 100 ms between the peers and a leader at 370 ms, no transfer occurs. The successor's round trip must be at most a quarter of the leader's.
 - The transfer may choose a replica with a hung disk, since the leader compares only round trips.
 
-**Test.** `tests/coordinator/consensus/test_slow_leader.py`, whose delays are simulated.
+**Test.** `tests/coordinator/consensus/test_slow_leader.py`, whose delays are simulated, and `test_slow_leader_behind_a_proxy.py`.

@@ -94,8 +94,8 @@ class ReplicaNetwork:
             if not inode or replica.process is None or replica.process.returncode is not None:
                 continue
             with contextlib.suppress(psutil.NoSuchProcess):
-                processes = self._list_members(replica) if kind == "etcd" else [replica.process]
-                if any(_owns_socket(process.pid, inode) for process in processes):
+                members = self._list_members(replica) if kind == "etcd" else []
+                if any(_owns_socket(process.pid, inode) for process in (*members, replica.process)):
                     return replica
         return None
 

@@ -21,11 +21,11 @@ DELAY_S = 0.6  # each way
 class DelayedNetwork(ReplicaNetwork):
     """Delays every connection of `slow_replica`, without limiting its throughput."""
 
-    slow_replica = None
+    slow_replica, delay_s = None, DELAY_S
 
     async def _relay_connection(self, target, kind, port, source_reader, source_writer):
         async def write_chunk(writer, chunk, previous_write):
-            await asyncio.sleep(DELAY_S * (self.slow_replica in (source, target)))
+            await asyncio.sleep(self.delay_s * (self.slow_replica in (source, target)))
             if previous_write:
                 await previous_write
             if not writer.is_closing():
@@ -92,3 +92,23 @@ def test_majority_confirms_writes_beside_a_slow_leader_behind_a_proxy(tmp_path):
         follower.write_value("value-20")
         network.slow_replica = leader
         wait_until(lambda: can_write(follower, "value-21"), 20)
+
+
+@pytest.mark.cluster
+@pytest.mark.untimed
+def test_leadership_leaves_a_replica_whose_delay_behind_a_proxy_causes_no_reseed(tmp_path):
+    def has_other_leader():
+        status = follower.call_member("maintenance/status", {})
+        return status and status.get("leader") not in (None, slow_id)
+
+    with (
+        create_replicas(tmp_path, election_timeout_ms=500) as replicas,
+        DelayedNetwork(replicas) as network,
+    ):
+        leader, follower, _ = replicas
+        start_replicas(replicas)
+        move_leadership(replicas, leader)
+        slow_id = leader.call_member("maintenance/status", {})["leader"]
+        network.slow_replica, network.delay_s = leader, 0.15
+        wait_until(has_other_leader, 30)
+        assert leader.count_events("etcd_leader_link_slow")

@@ -2,11 +2,16 @@
 
 import asyncio
 import functools
+import random
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from mirabel.coordinator.consensus.acceptor import Acceptor
-from mirabel.coordinator.consensus.messages import Join, PeerError
+from mirabel.coordinator.consensus.messages import Install, Join, PeerError, Prepare, Status
+from mirabel.coordinator.consensus.state import Generation, Transaction, create_seed, encode_record
+from mirabel.coordinator.metadata import Entry
 from tests.support.store_simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.support.store_simulation.schedules import SCHEDULES, partition_with_a_replaced_machine
 from tests.support.store_simulation.world import World, run_seed
@@ -93,3 +98,60 @@ def test_planted_bug_is_found(name):
     assert run_seed(*case).violations == []
     with plant_bug(name):
         assert run_seed(*case).violations
+
+
+@pytest.mark.parametrize("has_old_peers", [False, True])
+def test_reseed_sends_only_the_entries_that_a_copy_lacks(has_old_peers):
+    """The store would take 48 s at 400 kbit/s. A release before 0.8.0 still gets all of it."""
+    sizes = []
+
+    def limit_link(machine):
+        send_request = machine.send_request
+
+        async def send_slowly(peer_id, request, reply_type, timeout_s):
+            if has_old_peers and isinstance(request, Prepare):
+                request = replace(request, known_revision=None)
+            reply = await send_request(peer_id, request, reply_type, timeout_s)
+            if isinstance(request, Prepare) or reply_type is Status:
+                sizes.append(len(msgspec.msgpack.encode((request, reply))))
+                transfer_s = 0 if has_old_peers else sizes[-1] / 50_000
+                await asyncio.sleep(min(transfer_s, timeout_s))
+                if transfer_s > timeout_s:
+                    raise PeerError(f"no reply within {timeout_s} s")
+            if has_old_peers and isinstance(request, Install):
+                assert request.entries_digest is None
+            return reply
+
+        machine.send_request = send_slowly
+
+    async def restart_all(world):
+        store = world.machines["r0"].supervisor.store
+        assert await store.compare_and_swap("large", 0, bytes(2_400_000))
+        await asyncio.sleep(1)
+        for machine in world.machines.values():
+            limit_link(machine)
+            world.restart_replica(machine)
+        await world.wait_until_healthy()
+        for machine in world.machines.values():
+            assert len((await machine.supervisor.store.read_key("large")).value) == 2_400_000
+
+    assert run_seed(0, 3, restart_all).violations == []
+    assert (max(sizes) > 2_400_000) == has_old_peers
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_partial_state_is_completed_exactly_or_not_at_all(seed):
+    def write_keys(state, count):
+        for _ in range(count):
+            key = str(generator.randrange(8))
+            revision = state.entries.get(key, Entry(b"", 0)).revision
+            entries = {key: Entry(generator.randbytes(4), revision)}
+            state.apply_record(encode_record(Transaction("", entries)))
+        return state
+
+    generator = random.Random(seed)
+    shared = write_keys(create_seed(Generation(), None), generator.randrange(20))
+    full = write_keys(shared.clone_state(), generator.randrange(5))
+    digest, fork = full.compute_entries_digest(), write_keys(shared.clone_state(), 3)
+    assert full.omit_entries(shared.revision).complete_entries(shared, digest) == full
+    assert full.omit_entries(fork.revision).complete_entries(fork, digest) in (None, full)

@@ -70,11 +70,14 @@ class Vote(_Message, frozen=True):
 class Prepare(_Message, frozen=True):
     session: str  # the recipient's
     generation: Generation
+    # The reply may omit the entries up to this revision. A release before 0.8.0 needs them all.
+    known_revision: int | None = None
 
 
 class Promise(_Message, frozen=True):
     status: Status
     state: State | None
+    entries_digest: bytes | None = None  # of all entries, if `state` may omit some
 
 
 class Join(_Message, frozen=True):
@@ -91,6 +94,7 @@ class Install(_Message, frozen=True):
     state: State
     cursor: Cursor
     cluster: Cluster
+    entries_digest: bytes | None = None  # as in `Promise`, and only if the recipient's had one
 
 
 Request = Poll | Confirm | Prepare | Join | Install

@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import io
 import socket
-import struct
+from collections.abc import Awaitable, Callable
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -18,6 +18,7 @@ import msgspec
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.interfaces import ReplyT
 from mirabel.coordinator.consensus.messages import PeerError, Request
+from mirabel.coordinator.consensus.round_trips import measure_tls_reply, read_handshake_duration
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_replica_context
 from mirabel.wire.resolver import LastAddressResolver
@@ -27,7 +28,6 @@ CLUSTER_HEADER = "Mirabel-Cluster"  # on every request between replicas
 CLUSTER_MISMATCH = "its [restore] table differs from this replica's"
 RECIPIENT_HEADER = "Mirabel-Recipient"  # the id of the replica that the sender expects
 CONNECTIONS_PER_PEER_MAX = 100
-_TCP_INFO_RTT = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `tcp_info`, in microseconds
 
 
 def format_cluster_id(cluster_suffix: str) -> str:
@@ -90,18 +90,26 @@ class PeerClient:
         return round_trips_s[index] if index < len(round_trips_s) else None
 
     async def _measure_round_trip(self, peer: ReplicaAddress) -> float | None:
-        """Return the duration in seconds of a TCP handshake, as the kernel has measured it."""
-        url = urlsplit(peer.url)
-        port = url.port or (443 if url.scheme == "https" else 80)
+        """A proxy ends the TCP handshake, so the reply of the peer's etcd member counts too."""
+        handshake_s, reply_s = await asyncio.gather(
+            self._probe_port(peer.url, read_handshake_duration),
+            self._probe_port(peer.etcd_peer_url or "", measure_tls_reply),
+        )
+        return handshake_s and max(handshake_s, reply_s or 0.0)
+
+    async def _probe_port(
+        self, url: str, measure: Callable[[socket.socket], Awaitable[float | None]]
+    ) -> float | None:
+        parts = urlsplit(url)
+        port = parts.port or (443 if parts.scheme == "https" else 80)
         with contextlib.suppress(OSError):  # including `TimeoutError`
             async with asyncio.timeout(3 * self.timeout_s):
-                hosts = await self._resolver.resolve(url.hostname or "", port, socket.AF_UNSPEC)
+                hosts = await self._resolver.resolve(parts.hostname or "", port, socket.AF_UNSPEC)
                 for host in hosts:
                     with contextlib.suppress(OSError), socket.socket(host["family"]) as probe:
                         probe.setblocking(False)
                         await asyncio.get_running_loop().sock_connect(probe, (host["host"], port))
-                        info = probe.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO_RTT.size)
-                        return int(_TCP_INFO_RTT.unpack(info)[0]) / 1e6 or None
+                        return await measure(probe)
         return None
 
     async def fetch_round_trip(self, peer: ReplicaAddress) -> float | None:

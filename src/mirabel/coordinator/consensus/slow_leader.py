@@ -55,7 +55,9 @@ class SlowLeaderMonitor:
             return False
         loop = asyncio.get_running_loop()
         deadline_s = loop.time() + self._threshold_s
-        return not await self._gateway.has_quorum() or loop.time() > deadline_s
+        # One read can end early beside the supervisor's probe, whose period is half of this one.
+        has_quorum = await self._gateway.has_quorum() and await self._gateway.has_quorum()
+        return not has_quorum or loop.time() > deadline_s
 
     async def _transfer_to_faster_peer(self, own_round_trip_s: float) -> None:
         replies = await asyncio.gather(*map(self._peers.fetch_round_trip, self._addresses))

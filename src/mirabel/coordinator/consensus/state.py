@@ -88,6 +88,20 @@ class State(msgspec.Struct, array_like=True):
     def clone_state(self) -> "State":
         return State(self.generation, self.revision, list(self.digests), dict(self.entries))
 
+    def compute_entries_digest(self) -> bytes:
+        return compute_state_digest(msgspec.msgpack.encode(self.entries))
+
+    def omit_entries(self, revision_max: int) -> "State":
+        """Return a partial state, for a replica whose own copy has reached `revision_max`."""
+        entries = {key: x for key, x in self.entries.items() if x.revision > revision_max}
+        return State(self.generation, self.revision, self.digests, entries)
+
+    def complete_entries(self, own: "State | None", entries_digest: bytes) -> "State | None":
+        """Undo `omit_entries` with the copy `own`, or return `None` if that gives other entries."""
+        kept = {k: x for k, x in own.entries.items() if k not in self.entries} if own else {}
+        state = State(self.generation, self.revision, self.digests, kept | self.entries)
+        return state if state.compute_entries_digest() == entries_digest else None
+
 
 def create_seed(generation: Generation, base: State | None) -> State:
     """Return the first state of `generation`, which continues the revisions of `base`."""

@@ -11,6 +11,7 @@ import math
 from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.consensus import seeding
@@ -33,7 +34,13 @@ from mirabel.coordinator.consensus.messages import (
     Status,
 )
 from mirabel.coordinator.consensus.peer_urls import format_peer_url, parse_replica_id
-from mirabel.coordinator.consensus.state import DamagedLogError, Generation, Position, create_seed
+from mirabel.coordinator.consensus.state import (
+    DamagedLogError,
+    Generation,
+    Position,
+    State,
+    create_seed,
+)
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -47,6 +54,7 @@ STALL_TIMEOUT_COUNT_RANGE = (5, 30)
 SNAPSHOT_FAILURE_COUNT_MAX = 2  # in a row, before the etcd leader's member is replaced
 ADDRESSES_PREFIX = "etcd-addresses/"  # by replica id: each address that it has had, in order
 JOINING_REASON = "waiting for the etcd member to join a quorum"
+COPY_MISMATCH = "its copy does not complete the seed"
 
 
 class ReplacedError(InputError):
@@ -76,6 +84,7 @@ class Supervisor:
         self._has_unproven_member = False  # the latest came from a join, and was never healthy
         self._snapshot_failure_count = 0
         self._fork_reason: str | None = None  # it stays the waiting reason while seeds repeat
+        self._needs_whole_copies = False  # this replica's copy could not complete a seed's base
         self._join_lock = asyncio.Lock()
 
     async def run(self) -> None:
@@ -138,7 +147,7 @@ class Supervisor:
             case Install():
                 if request.state.generation != self.acceptor.promise or self._member:
                     raise PeerError("it has promised another generation")
-                await self._install_state(request)
+                await self._install_state(_complete_install(request, self.acceptor.state))
                 return self._get_status()
 
     @property
@@ -188,7 +197,7 @@ class Supervisor:
         if member is not self._member:
             return False
         self._is_healthy, self._stall, self._seed_member_ids = True, None, frozenset()
-        self._catch_up_deadline_s = -math.inf
+        self._catch_up_deadline_s, self._needs_whole_copies = -math.inf, False
         self._has_unproven_member, self._snapshot_failure_count = False, 0
         self._stall_timeout_count = STALL_TIMEOUT_COUNT_RANGE[0]
         self._restart_delay_s = RESTART_DELAY_RANGE_S[0]
@@ -387,10 +396,14 @@ class Supervisor:
         promises = {own_id: await self._handle_prepare(requests.pop(own_id), is_proposer=True)}
         try:
             timeout_s = self._stall_timeout_s / 2
+            own = promises[own_id].state
+            revision = own.revision if own and not self._needs_whole_copies else -1
+            requests = {k: replace(x, known_revision=revision) for k, x in requests.items()}
             promises |= await self._call_peers(requests, Promise, timeout_s)
             promises = await self._select_lasting_promises(promises)
             seeding.check_seed_quorum([item.status for item in promises.values()], replica_count)
             base = seeding.select_base(promises, self.acceptor.disks, replica_count)
+            base = self._complete_base(base, promises)
         except seeding.CannotSeedError as error:
             if isinstance(error, seeding.AmbiguousForkError):
                 self._fork_reason = str(error)
@@ -412,7 +425,35 @@ class Supervisor:
         fields = {"generation": number, "revision": base.revision if base else 0}
         logger.warning("etcd_seeding", extra=fields | {"members": sorted(promises)})
         own_install = self.handle_request(own_id, installs.pop(own_id))
-        await asyncio.gather(own_install, self._call_peers(installs, Status, timeout_s))
+        sends = (
+            self._send_seed(key, item, promises[key], timeout_s) for key, item in installs.items()
+        )
+        await asyncio.gather(own_install, *sends)
+
+    def _complete_base(self, base: State | None, promises: Mapping[str, Promise]) -> State | None:
+        """`base` is the state of one of `promises`, and so may omit entries."""
+        digest = next(item.entries_digest for item in promises.values() if item.state is base)
+        if base is None or digest is None:
+            return base
+        own = None if self._needs_whole_copies else promises[self._environment.own_id].state
+        if (state := base.complete_entries(own, digest)) is None:
+            self._needs_whole_copies = True
+            raise seeding.CannotSeedError("this replica's copy differs; requesting whole ones")
+        return state
+
+    async def _send_seed(
+        self, peer_id: str, install: Install, promise: Promise, timeout_s: float
+    ) -> None:
+        """Send only the entries that the peer lacks, unless its copy turns out to differ."""
+        if promise.state and promise.entries_digest:
+            state, digest = install.state, install.state.compute_entries_digest()
+            partial = replace(
+                install, state=state.omit_entries(promise.state.revision), entries_digest=digest
+            )
+            replies = await self._call_peers({peer_id: partial}, Status, timeout_s)
+            if replies or COPY_MISMATCH not in self._peer_errors[peer_id]:
+                return
+        await self._call_peers({peer_id: install}, Status, timeout_s)
 
     async def _select_lasting_promises(self, promises: dict[str, Promise]) -> dict[str, Promise]:
         """Return the promises that were all in force at one time, by asking each replica again.
@@ -443,6 +484,9 @@ class Supervisor:
         self._stop_member("seeding a new etcd cluster")
         self._install_deadline_s = _get_time_s() + self._stall_timeout_s
         reply = Promise(self._get_status(), acceptor.state and acceptor.state.clone_state())
+        if reply.state and request.known_revision is not None:
+            partial = reply.state.omit_entries(request.known_revision)
+            reply = Promise(reply.status, partial, reply.state.compute_entries_digest())
         try:
             await acceptor.save_changes()
         except OSError:
@@ -450,7 +494,7 @@ class Supervisor:
                 raise
             # It casts no vote, so it may count as a lost disk. A seed may need every answer.
             self._install_deadline_s = -math.inf
-            return Promise(msgspec.structs.replace(reply.status, is_lost=True), reply.state)
+            return replace(reply, status=replace(reply.status, is_lost=True))
         return reply
 
     async def _install_state(self, message: Install) -> None:
@@ -550,6 +594,14 @@ class Supervisor:
         if reason != self.waiting_reason:
             logger.info("etcd_waiting" if reason else "etcd_joined", extra={"reason": reason})
         self.waiting_reason = reason
+
+
+def _complete_install(message: Install, own: State | None) -> Install:
+    if message.entries_digest is None:
+        return message
+    if (state := message.state.complete_entries(own, message.entries_digest)) is None:
+        raise PeerError(COPY_MISMATCH)
+    return replace(message, state=state)
 
 
 def _get_time_s() -> float:

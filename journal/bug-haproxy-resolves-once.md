@@ -1,0 +1,14 @@
+# HAProxy resolved the replicas' names only at its start
+
+**Found by** an independent check of the product against the specifications (a model), by reading.
+
+**Symptom.** With `deploy/haproxy.cfg`, a replica that got a new address stayed down, and one name that did not resolve kept HAProxy from starting.
+
+**Cause.** The configuration had no `resolvers` and no `init-addr`.
+
+**Fix.** It has both. HAProxy disables a server whose name has had no answer for the `hold` period, which would include every name of `/etc/hosts`, and all servers in an outage of DNS. So that period is 24 days, near the maximum.
+With such a name, and a name server that denied it or was dead, the server stayed up for the 40 s of a run.
+
+**Test.** `tests/security/test_load_balancer_names.py` runs HAProxy against a name server of its own.
+
+**Cost.** HAProxy queries each name about once a second. It applies no search domain, so a short name keeps its first address.
