@@ -12,7 +12,7 @@
 round stays in float32. A gradient that is not finite causes the same switch, and costs at most that step. Both of the
 tester's modules then reached 100% (one run each).
 
-A finite result can be imprecise too: `(x + 300) - 300` rounds most of `x` away. So a round's first pass compares two rows with float32. A plain limit of 5% was tried first, but
+A finite result can be imprecise too: `(x + 300) - 300` rounds most of `x` away. So a model's first pass compares two rows with float32. A plain limit of 5% was tried first, but
 sound pretrained networks exceed it, and learn well. They are as sensitive to a camera's noise, so the error must also be four times the effect of noise in the inputs' lowest bit.
 The largest of 16 pairs of photographs, at 96 px, with noise of one level either way:
 
@@ -23,6 +23,7 @@ The largest of 16 pairs of photographs, at 96 px, with noise of one level either
 | MobileNetV3 | 17%, 50%, 46% | 1.6, 1.2, 1.3 |
 
 **Cost.** Such a module trains at the speed of float32. The comparison refused none of those networks in 288 trials. With ResNet-18 at 96 px it takes 0.1 to 0.2 s of a busy core,
-once a round for each kind of pass: with the batch's statistics, frozen, or in an alignment. Imprecision that only later rows of a round meet is not detected.
+once in a process for each published model, frozen and with the batch's statistics. Doing so in every round would take much of an overloaded box's training time.
+Imprecision that only other frames meet is not detected.
 
 **Test.** tests/learning/test_bfloat16_fallback.py, which forces bfloat16 on any CPU.

@@ -95,3 +95,7 @@ def test_ordinary_module_keeps_bfloat16(monkeypatch, is_dark):
     inputs = create_frames(16, 2, is_dark).inputs
     network.run_forward(inputs, weights[scales.GAIN], weights[scales.SHIFT])
     assert network._uses_bfloat16(inputs)
+    monkeypatch.delattr(torch_scales.TorchScaledNetwork, "_check_precision")  # once for a model
+    network = model.backbone.create_scaled_network(weights, model.anchoring)
+    network.run_forward(inputs, weights[scales.GAIN], weights[scales.SHIFT])
+    assert network._uses_bfloat16(inputs)

@@ -88,6 +88,7 @@ class TorchBackbone:
         self._batching_refusal: str | None = None
         self._graph_lock = threading.Lock()
         self._has_state: bool | None = None  # known once PyTorch has served a version
+        self.precise_passes: set[tuple[int, bool]] = set()
         module = self._create_seeded_module(0)
         _check_module(module, spec)
         weights = torch_modules.get_arrays(module)

@@ -55,6 +55,8 @@ _CACHED_VALUE_COUNT = 1 << 17  # their float32 copies stay in the L2 cache
 
 class ModuleSource(Protocol):
     buffer_names: frozenset[str]
+    # The passes that bfloat16 computes well enough, by the anchors' hash and `is_frozen`.
+    precise_passes: set[tuple[int, bool]]
 
     def create_module(self, weights: Weights) -> Any: ...
 
@@ -198,7 +200,7 @@ class TorchScaledNetwork:
         self._low_rank = LowRankKernels(anchoring.kernel_names, weights)
         self._is_optimized = True
         self._is_backward_checked = False
-        self._checked_modes: set[bool] = set()  # the values of `is_frozen` that passed the check
+        self._anchor_hash = hash(weights[ANCHOR_MEAN].tobytes())  # only a new model changes it
         self._kernels: dict[str, Any] = {}  # converted weights, by name
         self._normalizations: dict[int, tuple[Any, Any, float]] = {}  # by layer
 
@@ -222,7 +224,8 @@ class TorchScaledNetwork:
         if self._is_optimized:
             # Such as from `view` of a channels-last tensor, or the module's check of a dtype.
             with contextlib.suppress(Exception):
-                if is_frozen not in self._checked_modes and self._uses_bfloat16(inputs):
+                is_checked = (self._anchor_hash, is_frozen) in self._source.precise_passes
+                if not is_checked and self._uses_bfloat16(inputs):
                     self._check_precision(inputs[:_TRIAL_ROW_COUNT], gain, shift, is_frozen)
                 if not self._is_backward_checked and hook is None:
                     trial = self._run_forward(
@@ -259,7 +262,7 @@ class TorchScaledNetwork:
             noise = np.linalg.norm(compute_features(noisy, is_optimized=False) - expected)
             if error > _BFLOAT16_NOISE_RATIO_MAX * noise:
                 raise ArithmeticError(f"bfloat16 changes the features by {error:g}")
-        self._checked_modes.add(is_frozen)
+        self._source.precise_passes.add((self._anchor_hash, is_frozen))
 
     def _disable_optimizations(self) -> None:
         self._is_optimized, self._kernels = False, {}
