@@ -143,6 +143,7 @@ The other entries follow, by subject.
 - [First use, and inputs that nothing was tuned to](first-use-review.md)
 - [The acceptance runs for v0.1.0](first-release.md)
 - The serving figures of [0.2.0](serving-figures-0.2.0.md) and [0.5.0](serving-figures-0.5.0.md)
+- [Where the documents disagreed, and which side was right](disagreeing-documents.md)
 - [The known faults of 0.1.0](known-faults.md)
 - [The known faults of 0.2.0](known-faults-0.2.0.md)
 - [The fixes of 0.4.0, and their costs](fixes-0.4.0.md)
