@@ -6,6 +6,6 @@
 
 **Cause.** `boxes` read the counts of the installed variant, while the stable model answered.
 
-**Fix.** It adds the counts of the models that the box's cameras use.
+**Fix.** It adds the counts of the models that the box's cameras use, and the box keeps those in its report.
 
 **Test.** `test_box_whose_cameras_have_left_its_variant_shows_their_error`.

@@ -12,7 +12,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
-from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.wire.boxes import EarlierModelCounts, Report
 
@@ -93,7 +93,8 @@ class LiveCountLedger:
         task_count = len(report.demand.labelled)
         if report.demand.sequence != self._sequence:
             self._sequence, self._is_acknowledged = report.demand.sequence, False
-            self._update_entries(self._counters.read_counts(task_count), serving_key)
+            used_keys = {(report.serving_version, item.variant) for item in report.drift.cameras}
+            self._update_entries(self._counters.read_counts(task_count), serving_key, used_keys)
         serving_counts, earlier_counts = (0, 0) * task_count, []
         for key, entry in self._entries.items():
             if not entry.is_listed:
@@ -118,10 +119,13 @@ class LiveCountLedger:
             for entry in self._entries.values():
                 entry.acknowledgement_count += entry.is_listed
 
-    def _update_entries(self, totals: dict[ModelKey, Counts], serving_key: ModelKey) -> None:
+    def _update_entries(
+        self, totals: dict[ModelKey, Counts], serving_key: ModelKey, used_keys: set[ModelKey]
+    ) -> None:
+        """`used_keys` are the cameras' models. Like the served one, they are not retired."""
         keys = sorted(totals, key=lambda key: (key != serving_key, key))
         entries = self._entries = {key: self._entries.get(key) or _Entry() for key in keys}
-        served_keys = serving_key, (serving_key[0], STABLE)  # cameras with no drift use the latter
+        served_keys = {serving_key, *used_keys}
         for key, entry in entries.items():
             if entry.acknowledgement_count >= ACKNOWLEDGEMENT_COUNT and key not in served_keys:
                 entry.retired, entry.acknowledgement_count = entry.reported, 0
