@@ -26,6 +26,7 @@ from mirabel.learning.training.pooled_steps import (
     compute_fit_fraction,
 )
 from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recentering
+from mirabel.learning.training.preservation import TaskPreserver
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.trajectory import Trajectory
@@ -88,6 +89,7 @@ class _Round:
     end_sequence: int = 0  # of the newest label that preceded a step
     spent_credit: float = 0.0
     scale_gradients: ScaleGradients | None = None  # created by the first step
+    preserver: TaskPreserver | None = None
     has_measured_drift: bool = False
     lacks_compute: bool = False  # so it has an update even with no step
     has_undrawn_labels: bool = False  # after the last step
@@ -144,6 +146,7 @@ class LocalLearner:
         self._is_alarmed = False
         self.is_founding = False  # whether an update would found a variant, whatever its base
         self.is_late = False  # as in `TrainingRecord`
+        self.preserved_task_indices = frozenset[int]()  # unless a batch has their labels
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
         if self._settings.enabled:
             # A PyTorch backbone counts its operations once, which takes about 2 s. In the first
@@ -316,7 +319,7 @@ class LocalLearner:
             return None
         units = self._recenter_model(self._round, slots)
         units += compute_step_units(
-            self._model, costs, len(batch.inputs), self._uncharged_operations
+            self._model, costs, self._count_charged_rows(batch), self._uncharged_operations
         )
         self._uncharged_operations.total = 0.0
         return Step(units, batch, "labels", (0, self.labels.sequence), self._store.drawn_positions)
@@ -575,7 +578,8 @@ class LocalLearner:
             return None
         if (batch := self._draw_batch(state.trajectory.weights, slots, now_s)) is None:
             return None
-        units = compute_step_units(self._model, self._costs, len(batch.inputs), OperationCounter())
+        row_count = self._count_charged_rows(batch)
+        units = compute_step_units(self._model, self._costs, row_count, OperationCounter())
         return Step(units, batch, "fit", (0, self.labels.sequence), self._store.drawn_positions)
 
     def _is_one_scene(self, state: _Round, positions: Array) -> bool:
@@ -664,7 +668,23 @@ class LocalLearner:
             state.scale_gradients = ScaleGradients(
                 self._model, state.trajectory.weights, self._prior
             )
-        return state.scale_gradients.compute_gradients(step.batch, step.kind == "fit")
+        further = None
+        if tasks := self._list_preserved_tasks(step.batch):
+            base = state.trajectory.base_weights
+            state.preserver = state.preserver or TaskPreserver(self._model, base)
+            further = state.preserver.create_gradient(step.batch.inputs, tasks)
+        return state.scale_gradients.compute_gradients(step.batch, step.kind == "fit", further)
+
+    def _list_preserved_tasks(self, batch: Batch) -> list[int]:
+        if not (self.preserved_task_indices and self._model.trains_scales):
+            return []
+        tasks = self.preserved_task_indices.difference(batch.task_indices.tolist())
+        return sorted(x for x in tasks if self._model.spec.tasks[x].kind != "detection")
+
+    def _count_charged_rows(self, batch: Batch) -> int:
+        """Preserving tasks takes one more forward pass."""
+        has_pass, row_count = bool(self._list_preserved_tasks(batch)), len(batch.inputs)
+        return row_count + has_pass * row_count // _PASS_COUNT_PER_STEP
 
     def _update_drifted_tasks(self, now_s: float) -> None:
         settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)

@@ -1,12 +1,16 @@
 """The gradient of an anchored model's losses."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from mirabel.learning.model import scales
-from mirabel.learning.model.backbone import Gradients, Weights
+from mirabel.learning.model.backbone import FloatArray, Gradients, Weights
 from mirabel.learning.model.model import HEAD_WEIGHT, Model
 from mirabel.learning.training.class_prior import ClassPrior
 from mirabel.learning.training.gradients import Batch, BatchGradient, expand_gradient
+
+FeatureGradient = Callable[[FloatArray], FloatArray]  # of a further loss, from a batch's features
 
 
 def create_scaled_network(model: Model, weights: Weights) -> scales.ScaledNetwork:
@@ -24,7 +28,9 @@ class ScaleGradients:
         self._weights = weights
         self._network = create_scaled_network(model, weights)
 
-    def compute_gradients(self, batch: Batch, is_frozen: bool = False) -> BatchGradient:
+    def compute_gradients(
+        self, batch: Batch, is_frozen: bool = False, further: FeatureGradient | None = None
+    ) -> BatchGradient:
         """A running statistic's gradient is its excess over the batch's.
 
         With `is_frozen`, the pass uses the running statistics, and they get no gradient. The
@@ -51,6 +57,8 @@ class ScaleGradients:
         upstream, heads = model.compute_head_gradients(
             weights, forward.features, errors, task_indices, rows
         )
+        if further is not None:
+            upstream += further(forward.features)
         gain, shift, others = forward.backward(upstream)
         if is_frozen:
             gain = np.multiply(gain - mean * shift, np.exp(-log_deviation), dtype=np.float32)
