@@ -15,7 +15,16 @@ time, 381 of them from clean cameras (one seed). A cell has the clean requests t
 | Always divide | 0, 12, 0 | 0, 721, 2 |
 
 The first leaves over half of the fault, and adds refusals. The second answers late, and at the lower budget refuses 440 more requests
-to change the model of 335. Both were dropped. Counting the second pass at admission is untried: it may prevent the late answers, but the
-pass takes the same time from a full device.
+to change the model of 335. Both were dropped.
+
+We then reserved the second pass at admission, as for a model that trains scales. No answer was late, and the variant answered no clean request.
+
+| Budget | 420 | 350 | 320 | 300 | 250 |
+| --- | --- | --- | --- | --- | --- |
+| Clean requests that it moves to the stable model | 0 | 60 | 224 | 335 | 379 |
+| Further refusals | 0 | 8 | 220 | 393 | 511 |
+
+A moved request saves at most one bad answer. So at 300 and below, the reservation
+adds more bad answers than it could remove even if the variant were always wrong. At 350 it pays only if the variant loses 13 points on the clean tasks. It was dropped.
 
 **Test.** `test_busy_box_answers_clean_cameras_with_the_stable_model` is expected to fail.

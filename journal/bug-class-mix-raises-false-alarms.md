@@ -19,4 +19,7 @@ mix moves the error between 10% and 30% every 50 labels. Cells count runs, befor
 Each removes most of these false alarms, but hides a real drift of one class. The second also adds false alarms with noisy labels or
 little gate data. A missed drift is the worse fault, so both were dropped.
 
+No rule on a task's errors alone can do better. A mix that takes the error from 10% to 30% for 50 labels gives the same sequence of outcomes as a drift that does, and such a drift must alarm. Only the labels' classes
+could separate the two, which is what both attempts used. The alarm itself moves no camera: that takes a won trial, or a certain score.
+
 **Test.** `test_class_mix_that_moves_the_error_by_10_points_raises_no_alarm` is expected to fail.
