@@ -29,12 +29,14 @@ In a near tie, the window's batches now decide. In 12 runs, 26 of 255 batches al
 Those runs were three at a time, on the test's own scenario and with a stored version 1. The rule has not been measured on ResNet-18, or for a crowd that arrives during a drift.
 Both tests then passed 8 runs of 8. They remain expected failures, since the causes below remain.
 
+**The labels that decide a doubt came too late.** Over half of one box's frames have the class that the stable model answers at night, so its alignment is withheld until 16 of its frames have labels. The agent passed labels on only at a tick, every 2.5 s,
+so the trainer had 7 frames, or an outdated 19, for the whole first round. The other two boxes got a private variant, and this one founded its own. An alarmed box that trains scales now passes labels on five times a tick while a shortened round
+awaits its update. That box missed the first round in 3 of 9 runs before, and in none of 10 after, two at a time on three cores. One of the 10 missed the limit, with 41%, for the last reason below.
+
 **Open.**
 
-- Over half of one box's frames have the class that the stable model answers at night, so its alignment is withheld until 16 of its frames have labels. It can then miss a first round of 3 s.
-  The other two get a private variant, and in the second round it only aligns, and founds its own.
 - Without labels, a box whose first batches align to the stable model's one answer looks like a crowd, and learns nothing.
 - If two of the three boxes fit with frozen statistics, the second round can end just above the limit: 39 and 40% in two runs.
 
-**Tests.** `test_earlier_batches_choose_the_class_mix_only_in_a_near_tie`, `test_few_boxes_that_train_in_both_ways_count_and_publish_no_statistics`, `test_alignment_replaces_the_steps_on_few_labels_that_preceded_it`, `test_only_an_alarmed_box_withdraws_its_announcement_at_once`, and the last two of
+**Tests.** `test_trainer_of_scales_gets_labels_between_two_ticks_of_an_urgent_round`, `test_earlier_batches_choose_the_class_mix_only_in_a_near_tie`, `test_few_boxes_that_train_in_both_ways_count_and_publish_no_statistics`, `test_alignment_replaces_the_steps_on_few_labels_that_preceded_it`, `test_only_an_alarmed_box_withdraws_its_announcement_at_once`, and the last two of
 `tests/box/training/test_alignment_timing.py`. The two runs keep their limits in `tests/known_issues/test_first_rounds.py`.

@@ -9,7 +9,7 @@ from tests.support.known_issues import mark_known_issue
 pytestmark = [
     pytest.mark.cluster,
     mark_known_issue(
-        "a box can miss the first early round, or found a variant of its own",
+        "a box that lacks classes keeps its statistics, and one with no labels can look like a crowd",
         is_deterministic=False,
     ),
 ]

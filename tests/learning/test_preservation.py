@@ -5,11 +5,13 @@ import pytest
 
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.training.learner import LocalLearner
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.scheduling.costs import ComputeCosts
 from tests.support import scales
 from tests.support.alignment import Fleet, create_frames
 from tests.support.scales import list_examples, measure_errors
+from tests.support.selection import DAY, NIGHT, Box, create_offer
 
 
 def create_transposed_frames(row_count, seed):
@@ -21,9 +23,9 @@ def create_transposed_frames(row_count, seed):
 @pytest.mark.parametrize("seed", range(2))
 def test_labels_of_one_task_repair_it_and_keep_the_other_task(seed):
     fleet, data = Fleet(1), create_transposed_frames(1000, 99)
-    for round_index, focus in enumerate(
-        [TrainingFocus((20, 0), (0.0, 0.0)), *[TrainingFocus((0, 0), (0.0, 0.0), (), (0,))] * 2]
-    ):
+    alarm = TrainingFocus((20, 0), (0.0, 0.0), preserved_task_indices=(1,))
+    on_variant = alarm._replace(drift_scores=(0, 0), variant_task_indices=(0,))
+    for round_index, focus in enumerate([alarm, on_variant, on_variant]):
         base, learner = fleet.base, fleet.learners[0]
         learner.start_round(base.weights[max(base.weights)], base.version, max(base.weights))
         learner.set_focus(focus)
@@ -56,3 +58,23 @@ def test_counts_and_flags_are_kept_too():
     before, after = (measure_errors(model, x, test_data) for x in (weights, trained))
     assert before[0] > 0.9
     np.testing.assert_array_less(after, [0.45, before[1] + 0.1, before[2] + 0.02])
+
+
+@pytest.mark.parametrize(
+    ("cameras", "brightness", "variant_tasks", "expected"),
+    [
+        pytest.param((ALL_TASKS_CAMERA,), DAY, (0,), (1,), id="labels_alone"),
+        pytest.param((ALL_TASKS_CAMERA,), NIGHT, (0,), (), id="changed_frames"),
+        pytest.param((0, 1), DAY, (0,), (), id="camera_for_each_task"),
+        pytest.param((ALL_TASKS_CAMERA,), DAY, (0, 1), (), id="variant_for_both"),
+    ],
+)
+def test_only_the_other_tasks_of_unchanged_frames_are_preserved(
+    cameras, brightness, variant_tasks, expected
+):
+    box = Box(create_offer(1, task_indices=variant_tasks))
+    box.cameras = cameras
+    box.run(10, [0.1, 0.1])
+    assert box.selector.get_focus().preserved_task_indices == ()
+    assert box.run(40, [0.8, 0.1], brightness) == 1
+    assert box.selector.get_focus().preserved_task_indices == expected

@@ -107,6 +107,11 @@ class Aligner:
         self._network, self._round_batch_count = None, 0
 
     @property
+    def stable_weights(self) -> Weights:
+        """As `start_round` describes."""
+        return self._stable
+
+    @property
     def expects_estimate(self) -> bool:
         """Whether it has an estimate, or a few more passes may give the drift's first."""
         is_new = len(self._changes) < _DECIDING_BATCH_COUNT and CLASS_MOMENTS in self._stable

@@ -669,9 +669,9 @@ class LocalLearner:
                 self._model, state.trajectory.weights, self._prior
             )
         further = None
-        if tasks := self._list_preserved_tasks(step.batch):
-            base = state.trajectory.base_weights
-            state.preserver = state.preserver or TaskPreserver(self._model, base)
+        if (tasks := self._list_preserved_tasks(step.batch)) and self._aligner:
+            stable = self._aligner.stable_weights
+            state.preserver = state.preserver or TaskPreserver(self._model, stable)
             further = state.preserver.create_gradient(step.batch.inputs, tasks)
         return state.scale_gradients.compute_gradients(step.batch, step.kind == "fit", further)
 
@@ -679,7 +679,8 @@ class LocalLearner:
         if not (self.preserved_task_indices and self._model.trains_scales):
             return []
         tasks = self.preserved_task_indices.difference(batch.task_indices.tolist())
-        return sorted(x for x in tasks if self._model.spec.tasks[x].kind != "detection")
+        specs = enumerate(self._model.spec.tasks)
+        return [index for index, spec in specs if index in tasks and spec.kind != "detection"]
 
     def _count_charged_rows(self, batch: Batch) -> int:
         """Preserving tasks takes one more forward pass."""

@@ -86,6 +86,7 @@ class TrainingFocus(NamedTuple):
     # A label from before the onset is trained on if one of these answered, and the filter keeps it.
     earlier_variants: tuple[int, ...] = ()
     revoked_variant: int = STABLE  # as in `TrainingRecord`
+    preserved_task_indices: tuple[int, ...] = ()  # they must keep the stable model's answers
 
     @property
     def is_alarmed(self) -> bool:
@@ -265,7 +266,16 @@ class VariantSelector:
             self._create_label_filter(),
             self._list_earlier_variants(),
             self._revoked_variant,
+            () if is_late or has_clean_cameras else self._list_preserved_tasks(drifted),
         )
+
+    def _list_preserved_tasks(self, drifted: frozenset[int]) -> tuple[int, ...]:
+        """Return the other tasks of the cameras with a drift that only labels show."""
+        cameras = self._select_cameras(drifted) if drifted else {}
+        if not cameras or any(camera.has_changed_frames for camera in cameras.values()):
+            return ()
+        learned = drifted.union(self._models[self.variant].task_indices)
+        return tuple(sorted(self._collect_tasks(cameras) - learned))
 
     def keeps_camera_models(self, pointer: ModelPointer, variant: int) -> bool:
         """Return True only if `start_model` would not change `stable_cameras` or the tasks."""

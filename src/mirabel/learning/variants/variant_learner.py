@@ -192,10 +192,7 @@ class VariantLearner:
         self._learner.set_input_drift(focus.drifted_cameras, tasks, focus.is_alarmed)
         self._learner.is_founding = max(focus.drift_scores, default=0) >= CERTAIN_SCORE
         self._learner.is_late = focus.is_late
-        # A drift of the inputs harms every task, and a clean task keeps the stable model anyway.
-        others = frozenset(range(self._model.task_count)) - tasks - {*focus.clean_task_indices}
-        is_by_labels = tasks and not (focus.drifted_cameras or focus.is_late)
-        self._learner.preserved_task_indices = others if is_by_labels else frozenset()
+        self._learner.preserved_task_indices = frozenset(focus.preserved_task_indices)
         for task, onset_s in enumerate(focus.onsets_s[: self._model.task_count]):
             if task in self._list_excluded_tasks():
                 self._learner.discard_examples(task, math.inf)
