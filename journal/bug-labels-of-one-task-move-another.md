@@ -11,7 +11,7 @@
 **Test.** `test_labels_alone_move_no_other_task_of_their_camera`.
 
 **Requests for `_all`** take one pass of one model, so the variant answers all of their tasks. The stable model in its place would forgo 44 points on one task to save 12 on the other. So with scales, a step on such a drift
-also moves the other tasks' outputs toward the stable model's, on the same frames (`preservation.py`). It changes no head and uses no label. These are right answers of the variant in per cent, on one real box after 90 s, one run each:
+also moves the other tasks' outputs toward the stable model's, on the same frames (`preservation.py`). It changes no head and uses no label. These are right answers of the variant in per cent, on one real box after 90 s:
 
 | The other task follows | Tilted task | Other task |
 | --- | --- | --- |
@@ -19,7 +19,7 @@ also moves the other tasks' outputs toward the stable model's, on the same frame
 | Nothing | 94.8 | 66.4 |
 | The round's base, whose losses add up over the rounds | 92.5 | 72.8 |
 | The same, with four times the weight | 92.9 | 77.8 |
-| **The stable model** | 94.9 | 78.9 |
+| **The stable model**, three runs | 94.4 to 94.9 | 78.1 to 78.9 |
 
 In one process, a small network's other task went from 20 to 28 points worse to under one. A count went from 84 points worse to 4, and there the drifted task ended at 29% wrong, for 17%.
 

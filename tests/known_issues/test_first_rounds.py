@@ -9,7 +9,7 @@ from tests.support.known_issues import mark_known_issue
 pytestmark = [
     pytest.mark.cluster,
     mark_known_issue(
-        "a box that lacks classes keeps its statistics, and one with no labels can look like a crowd",
+        "a box can lack classes, or look like a crowd",
         is_deterministic=False,
     ),
 ]

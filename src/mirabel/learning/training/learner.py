@@ -25,8 +25,8 @@ from mirabel.learning.training.pooled_steps import (
     PooledSteps,
     compute_fit_fraction,
 )
-from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recentering
 from mirabel.learning.training.preservation import TaskPreserver
+from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recentering
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.trajectory import Trajectory
