@@ -1,5 +1,7 @@
 """The rows on which the gate measures a model."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 from torch import nn
@@ -41,3 +43,23 @@ def test_finiteness_is_checked_on_float_inputs_of_the_usual_range(has_data):
     assert gate.check_finite(weights).defect is None
     weights["weight"] = np.full((4, 16), 1e38, np.float32)
     assert gate.check_finite(weights).defect == "the outputs are not finite"
+
+
+def test_memory_is_bounded_with_many_tasks_and_one_of_many_classes():
+    tasks = (TaskSpec("route", 4096), *(TaskSpec(f"door_{index}", 64) for index in range(63)))
+    model = Model(ModelSpec(tasks, input_shape=(8,)))
+    weights = model.initialize_weights(0)
+    inputs = np.random.default_rng(0).integers(256, size=(100, 8), dtype=np.uint8)
+    answers = [
+        model.predict(weights, inputs, np.full(100, index)).probabilities.argmax(axis=1)
+        for index in range(64)
+    ]
+    gate = ValidationGate(model, LabelledData(inputs, tuple(answers)))
+    tracemalloc.start()
+    try:
+        reference = gate.create_reference(weights)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert min(reference.accuracies) > 0.97  # rounding may break a tie in another way
+    assert peak_bytes < 100e6

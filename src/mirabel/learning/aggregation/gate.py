@@ -27,6 +27,7 @@ from mirabel.learning.variants.trials import compute_z_score
 ROWS_PER_TASK_MAX = 2000
 _FEATURE_VALUE_COUNT_MAX = 50_000_000  # of the inputs of `compute_features`: 330 of 224 x 224 x 3
 _BATCH_SIZE = 256
+_BATCH_LOGIT_COUNT_MAX = 4_000_000  # each task of an input computes the logits of all tasks
 _REMEMBERED_MODEL_COUNT = 3  # one for each length of a step
 _PROBE_VALUE_COUNT = 250_000  # of the inputs of `draw_probes`: 9 of 96 x 96 x 3
 _PROBE_COUNT_MIN = 9  # however slow the gate is
@@ -220,11 +221,13 @@ class ValidationGate:
         is_right = np.zeros(len(rows), np.bool_)
         if len(rows):
             prepared = model.prepare(weights, self._thread_count)
-        for start in range(0, len(self._inputs), _BATCH_SIZE):
+        logit_count = model.task_count * sum(model.class_counts)
+        batch_size = min(_BATCH_SIZE, math.ceil(_BATCH_LOGIT_COUNT_MAX / logit_count))
+        for start in range(0, len(self._inputs), batch_size):
             if self.interruption is not None and self.interruption.is_set():
                 raise GateInterrupted
-            part = slice(*rows.searchsorted((start, start + _BATCH_SIZE)))
-            inputs = self._inputs[start : start + _BATCH_SIZE]
+            part = slice(*rows.searchsorted((start, start + batch_size)))
+            inputs = self._inputs[start : start + batch_size]
             with np.errstate(all="ignore"):
                 probabilities = prepared.predict(inputs, task_indices[part], rows[part] - start)
             answers = model.decide_labels(probabilities, task_indices[part])
