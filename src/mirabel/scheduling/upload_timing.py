@@ -16,6 +16,8 @@ UNMEASURED_UPLINK_BYTES_PER_S = 125_000
 # Covers a link that is slower than it was in the last rounds, and one resumed transfer.
 TRANSFER_SAFETY_FACTOR = 1.5
 MEASUREMENT_COUNT = 3
+# One late upload shows at most this fraction of the period, since an outage may have delayed it.
+LATE_UPLOAD_PERIOD_FRACTION = 1 / 12
 # Below this size an upload's duration is latency, and says nothing about the link's rate.
 TRANSFER_BYTES_MIN = 1 << 16
 # A box that awaits the first commit after its alarm uses the margins of a period this much shorter.
@@ -57,6 +59,7 @@ class UploadPlanner:
     def __init__(self, round_period_s: float) -> None:
         self._round_period_s = round_period_s
         self._uploads: deque[tuple[int, float]] = deque(maxlen=MEASUREMENT_COUNT)
+        self._elapsed_s_per_byte = 0.0
         self._checkpoint_delays_s: deque[float] = deque(maxlen=MEASUREMENT_COUNT)
         self._recovery_durations_s = deque([0.0], maxlen=MEASUREMENT_COUNT)
 
@@ -65,6 +68,22 @@ class UploadPlanner:
         # The duration of an incomplete upload is only a lower bound.
         duration_s *= 1 if completed else 2
         self._uploads.append((max(byte_count, TRANSFER_BYTES_MIN), duration_s))
+
+    def record_elapsed_time(
+        self, byte_count: int, elapsed_s: float, *, completed: bool, is_late: bool
+    ) -> None:
+        """`elapsed_s` includes the waits, and `is_late` means that it ended after its round did.
+
+        A proxy, a gateway or a long round trip makes a slow link look like a wait. So waits count
+        once an upload has been late, and for as long as each later upload has them too.
+        """
+        byte_count = max(byte_count, TRANSFER_BYTES_MIN)
+        previous_s = self._elapsed_s_per_byte * byte_count
+        limit_s = max(2 * previous_s, is_late * LATE_UPLOAD_PERIOD_FRACTION * self._round_period_s)
+        duration_s = min(elapsed_s, limit_s)
+        if not completed:
+            duration_s = max(2 * duration_s * is_late, previous_s)
+        self._elapsed_s_per_byte = duration_s / byte_count
 
     def record_checkpoint(self, delay_s: float, *, completed: bool) -> None:
         """Record the time from the stop to the final checkpoint, or to the upload without it."""
@@ -78,7 +97,8 @@ class UploadPlanner:
         byte_count = max(byte_count, TRANSFER_BYTES_MIN)
         if not self._uploads:
             return min(byte_count / UNMEASURED_UPLINK_BYTES_PER_S, 0.1 * self._round_period_s)
-        return max(duration_s * byte_count / size for size, duration_s in self._uploads)
+        measured_s = max(duration_s * byte_count / size for size, duration_s in self._uploads)
+        return max(measured_s, self._elapsed_s_per_byte * byte_count)
 
     def plan_upload(
         self,

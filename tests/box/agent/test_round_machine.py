@@ -1,4 +1,5 @@
 import math
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -337,3 +338,38 @@ def test_refused_update_is_not_resent_to_a_round_that_is_open_after_its_end(mach
     machine.finish_upload(UPLOAD, outcome, 1.0)
     directive = replace(create_directive(-27.0), lacks_update=True)
     assert machine.accept_directive(directive, 147.0) == []
+
+
+def play_hidden_link(period_s, transfers_s):
+    """Return each upload's start and end, relative to its round's end. It shows no progress."""
+    machine = RoundMachine(period_s, ModelPlanner([BASE], BASE, VariantSelector(3)), None)
+    intervals_s = []
+    for number, transfer_s in enumerate(transfers_s, 1):
+        end_s, upload = number * (period_s + 2), UPLOAD._replace(round=number)
+        directive = replace(create_directive(period_s, number), upload_lead_s=0.0)
+        machine.accept_directive(directive, end_s - period_s)
+        machine.accept_status(machine._pending_upload or upload, UploadStatus("absent"))
+        start_s = machine.wake_time_s
+        machine.accept_checkpoint(create_checkpoint(RoundKey(number, 1)), start_s - 1)
+        machine.finish_store(upload)
+        stop_s = min(start_s + transfer_s, end_s + 2)
+        outcome = UploadOutcome.ACCEPTED if stop_s < end_s + 2 else UploadOutcome.TOO_LATE
+        machine.finish_upload(upload, outcome, 0.3, (start_s, stop_s))
+        intervals_s.append((start_s - end_s, start_s + transfer_s - end_s))
+    return intervals_s
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_link_that_shows_no_progress_is_on_time_from_the_fourth_round(seed):
+    random = Random(seed)
+    period_s = random.choice([30.0, 60.0, 120.0])
+    typical_s = random.uniform(0.02, 0.35) * period_s
+    transfers_s = [typical_s * random.uniform(0.85, 1.15) for _ in range(15)]
+    assert all(end_s <= 0 for _, end_s in play_hidden_link(period_s, transfers_s)[3:])
+
+
+def test_one_missed_round_moves_only_the_next_upload():
+    intervals_s = play_hidden_link(120.0, [0.3, 0.3, 500, 0.3, 0.3, 0.3, 0.3])
+    starts_s = [start_s for start_s, _ in intervals_s]
+    assert starts_s[1] - 30 <= starts_s[3] < starts_s[1] - 5
+    assert starts_s[4] > starts_s[1] - 0.5

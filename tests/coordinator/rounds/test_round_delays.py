@@ -168,3 +168,18 @@ def test_boxes_of_0_4_0_that_begin_late_are_no_stragglers(old_count, failure_s):
 def test_last_uploads_of_a_long_flood_outlast_their_retransmission_timeouts(count):
     times_s = [index / 10 for index in range(300 - count)] + [35] * count
     assert measure_close_delay_s(b=ScheduledUploads(times_s)) >= 35
+
+
+@pytest.mark.parametrize("weight", [0.1, 1.0])
+@pytest.mark.parametrize("other_count", [0, 50])
+def test_round_waits_for_the_third_update_of_a_step(weight, other_count):
+    delay_s = measure_close_delay_s(
+        a=ScheduledUploads([-5] * 2),
+        b=ScheduledUploads([6], weight=weight),
+        c=ScheduledUploads([-5] * other_count, variant=1),
+    )
+    assert 6 <= delay_s < 7
+
+
+def test_wait_for_the_third_update_of_a_step_has_a_bound():
+    assert measure_close_delay_s(a=ScheduledUploads([-5] * 2), b=ScheduledUploads([100])) < 11

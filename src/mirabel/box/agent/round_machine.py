@@ -169,6 +169,7 @@ class RoundMachine:
         self._is_checking_use = False
         self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
         self._was_accepted = False
+        self._upload_due_time_s = math.inf  # of the latest upload, whose round may have ended
         self._directive: Directive | None = None
         self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
@@ -293,12 +294,23 @@ class RoundMachine:
         return self._record_result(key.round, code)
 
     def finish_upload(
-        self, upload: Upload, outcome: UploadOutcome, duration_s: float
+        self,
+        upload: Upload,
+        outcome: UploadOutcome,
+        duration_s: float,
+        interval_s: tuple[float, float] | None = None,
     ) -> list[Effect]:
+        """`duration_s` omits waits. `interval_s` has the upload's start and end times."""
         is_accepted = outcome is UploadOutcome.ACCEPTED
         # A refusal, a link that is down or a repeat that sent nothing says nothing about the rate.
         if (is_accepted or outcome is UploadOutcome.TOO_LATE) and not self._was_accepted:
             self._planner.record_upload(len(upload.payload), duration_s, completed=is_accepted)
+            if interval_s is not None:
+                start_s, end_s = interval_s
+                is_late = start_s < self._upload_due_time_s < end_s
+                self._planner.record_elapsed_time(
+                    len(upload.payload), end_s - start_s, completed=is_accepted, is_late=is_late
+                )
         if _get_key(upload) == self.key and self._phase is _Phase.SENDING:
             self._phase = _Phase.ACCEPTED if is_accepted else _Phase.FINISHED
             self._was_accepted |= is_accepted
@@ -506,6 +518,8 @@ class RoundMachine:
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
         self._phase, self.wake_time_s = _Phase.SENDING, self._get_upload_deadline_s()
+        # An early round's uploads are planned to end with it, so they are often late.
+        self._upload_due_time_s = math.inf if self.is_early() else self._end_time_s
         expected_s = self._planner.estimate_transfer_s(len(upload.payload))
         return [SendUpload(upload, expected_s, self._was_accepted)]
 

@@ -74,6 +74,7 @@ class Uploader:
         self._outbox = Outbox(context.config.data_dir)
         self._timer: asyncio.TimerHandle | None = None
         self._send_task: asyncio.Task[None] | None = None
+        self._send_start_time_s = -math.inf
         self._round_start = (time.monotonic(), context.shared_state.get_serving_s())
         self._logged_end_time_s = -math.inf
         stored, was_refused, labels = self._outbox.load_update()
@@ -128,6 +129,7 @@ class Uploader:
                 case StoreUpdate(key, payload, used_labels):
                     self._tasks.create_task(self._store_update(key, payload, used_labels))
                 case SendUpload():
+                    self._send_start_time_s = time.monotonic()
                     self._send_task = self._tasks.create_task(self._send_upload(*effect))
                 case CancelUpload(upload):
                     self._cancel_upload(upload)
@@ -249,8 +251,9 @@ class Uploader:
         self._send_task = None
         duration_s = self._context.client.measure_upload_s()
         details = {"round": upload.round, "bytes": len(upload.payload), "duration_s": duration_s}
-        logger.info("upload_ended", extra=details)
-        self.perform_effects(self.machine.finish_upload(upload, outcome, duration_s))
+        start_s, end_s = interval_s = (self._send_start_time_s, time.monotonic())
+        logger.info("upload_ended", extra=details | {"elapsed_s": round(end_s - start_s, 3)})
+        self.perform_effects(self.machine.finish_upload(upload, outcome, duration_s, interval_s))
 
     async def _query_upload(self, upload: Upload) -> None:
         status, was_counted = await self._fetch_verdict(upload), upload is self._counted

@@ -9,7 +9,7 @@ See journal/close-and-receipt.md.
 
 import math
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Set
 from typing import NamedTuple
 
@@ -131,6 +131,17 @@ def _lacks_only_dropouts(progress: RoundProgress, missing_ids: Set[str]) -> bool
     )
 
 
+def _can_complete_step(progress: RoundProgress, uploading_ids: Set[str]) -> bool:
+    """Return whether a group has enough updates for a public step only with `uploading_ids`."""
+    expected = progress.expected
+    held_counts = Counter(expected[key].group for key in progress.held_box_ids if key in expected)
+    uploading_counts = Counter(expected[key].group for key in uploading_ids if key in expected)
+    return any(
+        held_counts[group] < PUBLIC_CONTRIBUTOR_COUNT_MIN <= held_counts[group] + count
+        for group, count in uploading_counts.items()
+    )
+
+
 class ClosingRule:
     """The state of one round."""
 
@@ -232,6 +243,8 @@ class ClosingRule:
         waited_s: float,
         has_failure: bool,
     ) -> bool:
+        if waited_s < SLOW_WAIT_S and _can_complete_step(progress, uploading_ids):
+            return False
         held_count = len(progress.held_box_ids)
 
         def count_arrivals(duration_s: float) -> int:
