@@ -11,6 +11,6 @@
 
 **Fix.** Both times are taken before the system call. A backlog of several reads is dated by its size at earlier reads (`UnreadInput`).
 
-A cgroup's freezer sends no SIGCONT, so a long poll that it paused seemed to have blocked. It does interrupt `epoll_wait`, which Python retries silently, so long polls now call the C function. That cost a dense host 2 us an answer, so a box that delays its reads does it only once it has seen gRPC or a pipeline. Its very first pipeline stays open. If the poll had already collected an event, that request's timestamp shows the pause (`record_arrival`).
+A cgroup's freezer sends no SIGCONT, so a long poll that it paused seemed to have blocked. It does interrupt `epoll_wait`, which Python retries silently, so long polls now call the C function. With a buffer for 1,024 events that cost a dense host 2 us an answer, so boxes with a target at first did it only after a pipeline, and misdated their very first one. Every box now does it, with a buffer for 16. If the poll had already collected an event, that request's timestamp shows the pause (`record_arrival`).
 
-**Tests.** `tests/box/serving/test_pauses.py` pauses before every line of a loop iteration.
+**Tests.** `tests/box/serving/test_pauses.py` pauses before every line of a loop iteration. See also its `test_first_pipeline_of_a_box_with_a_target_is_dated_from_before_a_freeze`.

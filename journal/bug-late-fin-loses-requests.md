@@ -8,6 +8,6 @@
 
 **Fix.** A connection that has carried only single requests gets its FIN with the 503. Only one that is unused, or has pipelined, stays open.
 
-**Limit.** A connection's first pipeline gets one reply if it crosses that close. That window is one round trip, and not 5 s.
+**Limit.** A connection's first pipeline gets one reply if it crosses that close. That window is one round trip, and not 5 s. No reply can follow a FIN, and a box cannot know beforehand that a client will pipeline. Any delay of the FIN lengthens the window in which Node.js loses a request by as much.
 
 **Tests.** `tests/box/serving/test_connection_isolation.py`.

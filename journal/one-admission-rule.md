@@ -54,3 +54,20 @@ A smaller slack was not tried, since it risks late answers.
 | --- | --- | --- | --- | --- | --- |
 | Without the slack | 100% | 99% | 97% | 79% | 71% |
 | With it | 99% | 92% | 81% | 67% | 52% |
+
+## Staggered batches
+
+Most of those refusals met two slow rows that had started together. So a lower priority's batch now starts on the last free worker only once another worker
+will be free within the wait that an urgent request can afford, or within an even share of a batch. It is only a delay, which ends if the queue needs the time. No slack was reduced.
+
+Each cell is the share of hazards answered, and the goodput, on the same two workers at twice the capacity. The first row and the last have two or three seeds, and the others one.
+
+| A row, ms | 23 | 26 | 30 | 33 |
+| --- | --- | --- | --- | --- |
+| Before | 92-93%; 97% | 71-81%; 95% | 65-68%; 91% | 52-60%; 86% |
+| Refuse a lower request that would start too close to another | 97%; 96% | 96%; 84% | 92%; 62% | 92%; 52% |
+| Delay it, for as long as urgent requests need | 97%; 97% | 95%; 93% | 91%; 77% | 92%; 59% |
+| Delay it by an even share at most (chosen) | 97-99%; 97% | 92-95%; 93% | 73-79%; 87% | 67-75%; 72-78% |
+
+Refusing also failed at 70% of the capacity, where goodput with 26 ms rows fell from 82% to 63%; the delay leaves 81%. The unbounded delay would let one hazard in 10 s take a third of the answers.
+Four workers answer 95% or more at every row time, from 72% at worst, with the same goodput. What remains at 26 ms is mostly the second of two hazards that arrive together.

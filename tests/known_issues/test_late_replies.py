@@ -11,7 +11,6 @@ from tests.support.admission import (
     simulate_requests,
 )
 from tests.support.known_issues import mark_known_issue
-from tests.support.scheduling import simulate_box
 
 
 @mark_known_issue("load shedding takes any wait for a CPU for an overload of other boxes")
@@ -31,17 +30,10 @@ def test_large_requests_of_three_priorities_keep_80_percent_of_the_peak():
     assert compute_goodput(requests, latencies_s, 1, 20) >= 0.8 * 0.97 * device.rows_per_s
 
 
-@mark_known_issue("an urgent request leaves the workers' slack, and lower priorities ignore that")
+@mark_known_issue("of two urgent requests that arrive together, the second waits for a slow row")
 def test_urgent_requests_are_answered_beside_an_overload_of_slow_rows():
     device, generator = Device(0.0005, 0.026, 2), np.random.default_rng(0)
     requests = draw_requests(generator, 2 * device.rows_per_s, 30, Request(0))
     requests = sorted(requests + draw_requests(generator, 7, 30, Request(0, 1, 1, 0.06)))
     is_urgent = np.array([request.priority == 1 for request in requests])
     assert np.isfinite(simulate_requests(device, requests)[is_urgent]).mean() > 0.95
-
-
-@mark_known_issue("the mean gap between arrivals is still that of the surge")
-def test_box_with_a_latency_target_answers_slow_cameras_after_a_surge():
-    arrivals_s = np.concatenate([np.arange(0, 2, 1 / 250), np.arange(2, 4, 1 / 7)])
-    outcomes = simulate_box(arrivals_s, np.zeros(len(arrivals_s), int), target_latency_ms=90)
-    assert outcomes.get_refused_fraction(arrivals_s > 2.2) == 0

@@ -209,3 +209,60 @@ def test_light_task_gets_the_time_that_a_higher_priority_leaves():
     is_light = np.array([request.task == 1 for request in requests])
     assert is_answered[~is_light].all()
     assert is_answered[is_light].mean() > 0.9
+
+
+@pytest.mark.parametrize(("row_count", "timeout_s"), [(10, 0.04), (1, 0.015), (1, 0.000001)])
+@pytest.mark.parametrize("rate_per_s", [20, 200])
+def test_timeout_that_no_idle_device_could_keep_is_refused_on_time(
+    row_count, timeout_s, rate_per_s
+):
+    arrivals_s, tasks = draw_arrivals((rate_per_s, 20), 6)
+    row_counts, timeouts_s = np.where(tasks, row_count, 1), np.where(tasks, timeout_s, DEADLINE_S)
+    outcomes = simulate_box(
+        arrivals_s, tasks, row_counts.tolist(), timeouts_s.tolist(), target_latency_ms=90
+    )
+    delays_s = outcomes.reply_delays_s[(tasks == 1) & (arrivals_s > 1)]
+    assert np.mean(delays_s > max(timeout_s, 0.01)) < 0.05
+
+
+def simulate_large_urgent_requests(row_count, **options):
+    """Return the answered part of 150 ordinary requests a second, and the answered rows of all."""
+    arrivals_s, tasks = draw_arrivals((150, 12), 10)
+    row_counts = np.where(tasks, row_count, 1)
+    outcomes = simulate_box(arrivals_s, tasks, row_counts.tolist(), priorities={(1,): 1}, **options)
+    is_answered = np.isfinite(outcomes.latencies_s)
+    return is_answered[tasks == 0].mean(), row_counts[is_answered].sum()
+
+
+@pytest.mark.parametrize("row_count", range(30, 41))
+def test_urgent_overload_does_not_reduce_the_answered_rows_of_a_box_with_a_target(row_count):
+    _, answered_row_count = simulate_large_urgent_requests(row_count, target_latency_ms=90)
+    assert answered_row_count > 0.95 * 150 * 10
+
+
+def test_urgent_requests_that_are_nearly_all_refused_exclude_no_lower_priority():
+    assert simulate_large_urgent_requests(42)[0] > 0.7
+
+
+@pytest.mark.parametrize("worker_count", [2, 4])
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_rows_are_staggered_for_urgent_requests(worker_count, seed):
+    device, generator = Device(0.0005, 0.026, worker_count), np.random.default_rng(seed)
+    requests = draw_requests(generator, 2 * device.rows_per_s, 30, Request(0))
+    requests = sorted(requests + draw_requests(generator, 7, 30, Request(0, 1, 1, 0.06)))
+    latencies_s = simulate_requests(device, requests)
+    assert not np.any(latencies_s > [request.timeout_s for request in requests])
+    assert np.isfinite(latencies_s[[request.priority == 1 for request in requests]]).mean() > 0.9
+    assert compute_goodput(requests, latencies_s, 1, 30) > 0.9 * device.rows_per_s
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_staggered_batches_are_on_time_although_the_speed_of_workers_varies(seed):
+    generator = np.random.default_rng([3, seed])
+    device = Device(0.0005, generator.uniform(0.018, 0.035), int(generator.integers(2, 5)))
+    requests = draw_requests(
+        generator, generator.uniform(0.5, 3) * device.rows_per_s, 8, Request(0)
+    )
+    requests = sorted(requests + draw_requests(generator, 7, 8, Request(0, 1, 1, 0.06)))
+    latencies_s = simulate_requests(device, requests, lambda start_s: generator.uniform(1, 1.3))
+    assert not np.any(latencies_s > [request.timeout_s for request in requests])

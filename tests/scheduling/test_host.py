@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
 
+from mirabel.scheduling.arrivals import Arrivals
 from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.settings import TaskServingSettings
-from tests.support.scheduling import draw_arrivals, simulate_box
+from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
 
 
 def create_host(stalls_s, now_s, is_shared=False, queued_s=0.0):
@@ -126,3 +127,27 @@ def test_wider_margin_refuses_no_more_urgent_requests(rate_per_s):
     outcomes = simulate_box(arrivals_s, tasks, on_tick=record_long_wait, **options)
     assert outcomes.get_refused_fraction(tasks == 1) < 0.02
     assert np.nanmax(outcomes.latencies_s[tasks == 1]) < 0.06
+
+
+def test_box_with_a_latency_target_answers_slow_cameras_after_a_surge():
+    arrivals_s = np.concatenate([np.arange(0, 2, 1 / 250), np.arange(2, 4, 1 / 7)])
+    outcomes = simulate_box(arrivals_s, np.zeros(len(arrivals_s), int), target_latency_ms=90)
+    assert outcomes.get_refused_fraction(arrivals_s > 2.2) == 0
+
+
+@pytest.mark.parametrize("camera_count", [1, 2, 3])
+@pytest.mark.parametrize("rate_per_s", [7, 7.5, 8])
+def test_slow_cameras_in_phase_are_answered_after_a_surge(camera_count, rate_per_s):
+    frames_s = np.add.outer(np.arange(2, 4, 1 / rate_per_s), 0.002 * np.arange(camera_count))
+    arrivals_s = np.concatenate([np.arange(0, 2, 1 / 250), frames_s.ravel()])
+    outcomes = simulate_box(arrivals_s, np.zeros(len(arrivals_s), int), target_latency_ms=90)
+    assert outcomes.get_refused_fraction(arrivals_s > 2.2) == 0
+
+
+def test_recurring_pauses_of_a_client_that_catches_up_all_count_as_pauses():
+    arrivals, delays_s = Arrivals(DEADLINE_S), []
+    for due_s in np.arange(0, 6, 1 / 250).tolist():
+        pause_s = max(0.0, 0.12 - due_s % 0.5) if due_s >= 3 else 0.0
+        arrival_s = due_s + 0.99 * pause_s
+        delays_s.append((arrivals.estimate_client_delay(arrival_s), arrival_s - due_s))
+    assert all(estimate_s >= delay_s for estimate_s, delay_s in delays_s if delay_s > 0.01)

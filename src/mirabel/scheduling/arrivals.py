@@ -26,6 +26,8 @@ class Arrivals:
         self.admitted_row_count = 0.0  # likewise
         self._mean_interval_s = deadline_s
         self._arrived_at_s = self._delayed_until_s = -math.inf
+        # The start of the last unusual gap, and the number of arrivals since.
+        self._gap_start_s, self._arrival_count = math.inf, 1
 
     def update_rate(self, elapsed_s: float) -> None:
         decay = math.exp(-elapsed_s / RATE_TIME_CONSTANT_S)
@@ -62,8 +64,19 @@ class Arrivals:
                 interval_s = self._deadline_s
             gain = interval_s / RATE_TIME_CONSTANT_S if interval_s < RATE_TIME_CONSTANT_S else 1.0
             if interval_s > _PAUSE_FACTOR * mean_s:
-                if interval_s < self._deadline_s:
-                    self._delayed_until_s = arrival_s + interval_s
-                interval_s = _PAUSE_FACTOR * mean_s
+                mean_s = self._record_gap(arrival_s, interval_s)
+                interval_s = min(interval_s, _PAUSE_FACTOR * mean_s)
             self._mean_interval_s = mean_s + gain * (interval_s - mean_s)
+            self._arrival_count += 1
         return self._delayed_until_s - arrival_s
+
+    def _record_gap(self, arrival_s: float, gap_s: float) -> float:
+        """Return the mean interval, which is that since the last gap if no client caught up."""
+        mean_s, start_s = self._mean_interval_s, arrival_s - gap_s
+        recent_mean_s = (start_s - self._gap_start_s) / self._arrival_count
+        if recent_mean_s > _PAUSE_FACTOR * mean_s:
+            mean_s = min(recent_mean_s, self._deadline_s)
+        if _PAUSE_FACTOR * mean_s < gap_s < self._deadline_s:
+            self._delayed_until_s = arrival_s + gap_s
+        self._gap_start_s, self._arrival_count = start_s, 0
+        return mean_s

@@ -57,6 +57,8 @@ _HIGHER_WORK_FACTOR = 2.0
 # They need not overtake for the time by which their timeout exceeds this part of a request's.
 _OVERTAKING_FRACTION = 0.75
 _BLOCKING_FRACTION = 0.4  # of their timeout
+# Their overload excludes lower priorities only while its admitted part has this much of the device.
+_HIGHER_LOAD_MIN = 0.3
 # Above this, a second model's overhead takes too much of the time that is left for training.
 _TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
@@ -81,7 +83,10 @@ _DELAYED_READ_RATE_MIN = 2.0  # rows per second; a box with fewer gains nothing 
 # A full box sheds at a wait this much longer. With 1.0, real-time servers left normal threads under
 # 5% of a core, for which the kernel stops them for 50 ms: journal/thousand-boxes.md.
 _BUSY_CROWDING_FRACTION = 0.3
-_TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
+# The shortest timeout is kept for this long. Then each update forgets it with this gain.
+_TIMEOUT_HOLD_S, _TIMEOUT_GAIN = 1.0, 0.2
+# No box keeps a shorter timeout, so its reads are timed, and its refusals counted, as for this one.
+TIMEOUT_MIN_S = 0.01
 
 
 def _has_overhead(latency: LatencyModel) -> bool:
@@ -126,6 +131,7 @@ class ServingCore(Generic[R]):
         self._priorities = Priorities(settings.tasks.values(), deadline_s, self._arrivals)
         self._deadline_s = deadline_s
         self._timeout_min_s = self._default_timeout_s = self._priorities.get_configured_timeout()
+        self._timeout_min_at_s = -math.inf
         self._has_overhead = _has_overhead(latency)
 
         self._running: list[Batch[R]] = []
@@ -144,6 +150,7 @@ class ServingCore(Generic[R]):
         self._free_at_s = -math.inf  # the predicted or actual end of the batch that frees a worker
         self._offered_at_s = self._planned_at_s = -math.inf  # the last request; the plan's first
         self._reserved_until_s = -math.inf  # heavy routes are refused, so that training runs
+        self._staggered_until_s = -math.inf  # see `_stagger_batch`
         # As planned by the last wait: when the loop runs again, and when it reads input.
         self._wake_at_s = self._read_at_s = math.inf
         self._waiting_row_count_max = 0  # a row that joins a smaller batch leaves room in it
@@ -182,11 +189,11 @@ class ServingCore(Generic[R]):
                 margin_factor = math.sqrt(timeout_s / self._deadline_s)
             duration_s = self.latency.get_shortest_duration(row_count) + decode_s
             duration_s += margin_factor * host.margin_min_s
+            if has_timeout:  # a refusal must be on time too
+                self._record_timeout(max(timeout_s, TIMEOUT_MIN_S), now_s)
             if duration_s > timeout_s or row_count > plan.batch_rows_max:
                 self._request_probe(time_s)
                 return "deadline"  # no idle device could admit it, so no estimate counts it
-            if has_timeout:
-                self._record_timeout(timeout_s, now_s)
         route, work_s = get_route(task_indices), self.latency.row_s * row_count
         if decode_s:
             arrivals.offered_decode_s += decode_s
@@ -239,7 +246,9 @@ class ServingCore(Generic[R]):
                 # Without overhead, a device has time left until its utilization reaches 1.
                 is_full = self._has_overhead or self.utilization > 1
                 if is_full and priority > priorities.overloaded_from:
-                    return self._refuse_rows("overload", row_count, work_s, time_s)
+                    load = priorities.compute_higher_load(priority) / self.latency.worker_count
+                    if load > _HIGHER_LOAD_MIN:
+                        return self._refuse_rows("overload", row_count, work_s, time_s)
                 has_higher = True
                 timeout_s = deadline_s - arrival_s
                 reserve_s = self._compute_reserve(
@@ -397,6 +406,8 @@ class ServingCore(Generic[R]):
         if self._running and self._is_parallel:
             # A worker wakes the caller. The timer tells a stopped process from a slow worker.
             until_s = now_s + host.guard_s * (not self._has_free_worker(now_s))
+            if now_s < self._staggered_until_s < until_s:
+                until_s = self._staggered_until_s
             may_defer_input = False
         elif self._running:
             until_s = completion_s
@@ -544,8 +555,33 @@ class ServingCore(Generic[R]):
         is_last = len(running) == self.latency.worker_count - 1  # the event loop may need its core
         if is_last and (self._withhold_worker(now_s) or self.can_postpone_batch(now_s)):
             return False
+        if is_last and self._priorities.is_active and self._stagger_batch(now_s):
+            return False
         # Requests that were admitted before a drain was planned may have no time for it.
         return not plan.is_draining or plan.compute_slack(now_s) < -self.host.guard_s
+
+    def _stagger_batch(self, now_s: float) -> bool:
+        """Delay a batch on the last free worker until another is soon free for a higher priority.
+
+        No batch is preempted, so slow rows that start together leave an urgent request no worker.
+        """
+        plan, host, latency = self._plan, self.host, self.latency
+        priority = min([entry.priority for entry in plan.batches[0].entries], default=0)
+        higher_s = self._priorities.get_higher_timeout(priority)
+        if plan.is_draining or higher_s == math.inf:
+            return False
+        due_s = higher_s - math.sqrt(higher_s / self._deadline_s) * host.margin_s
+        wait_max_s = (due_s - latency.row_s) / (1 + _WORKER_SLACK_FRACTION) - latency.overhead_s
+        if not 0 < wait_max_s < (duration_s := latency.predict_duration(1)):
+            return False
+        # Evenly staggered batches keep every worker busy. A shorter wait would cost throughput.
+        wait_max_s = max(wait_max_s, duration_s / latency.worker_count)
+        until_s = min([batch.end_s for batch in self._running]) - wait_max_s
+        slack_s = _WORKER_SLACK_FRACTION * (plan.predict_end(until_s) - until_s)
+        if until_s <= now_s or plan.compute_slack(until_s) < slack_s:
+            return False
+        self._staggered_until_s = until_s
+        return True
 
     def _withhold_worker(self, now_s: float) -> bool:
         """Leave the last free worker's core to training, while no admitted request needs it.
@@ -593,7 +629,8 @@ class ServingCore(Generic[R]):
             self._lead_s = _LEAD_FACTOR * (start_s - ready_s)
 
     def _record_timeout(self, timeout_s: float, now_s: float) -> None:
-        self._timeout_min_s = min(self._timeout_min_s, timeout_s)
+        if timeout_s < self._timeout_min_s + ROUNDING_S:
+            self._timeout_min_s, self._timeout_min_at_s = timeout_s, now_s
         self._short_timeout_at_s, self._idle_read_delay_s = now_s, 0.0
 
     def _limit_batches(self) -> None:
@@ -707,7 +744,8 @@ class ServingCore(Generic[R]):
         self.utilization = work / latency.worker_count
         self._is_overloaded = self.utilization > _OVERLOAD_UTILIZATION
         self._early_s = max(self._deadline_s - self._target_s, arrivals.get_hidden_pause())
-        self._timeout_min_s += _TIMEOUT_GAIN * (self._default_timeout_s - self._timeout_min_s)
+        if now_s - self._timeout_min_at_s > _TIMEOUT_HOLD_S:
+            self._timeout_min_s += _TIMEOUT_GAIN * (self._default_timeout_s - self._timeout_min_s)
         self._priorities.overloaded_from = DEFAULT_PRIORITY if self._is_overloaded else math.inf
         if self._priorities.is_active:
             overload_factor = self.utilization / _OVERLOAD_UTILIZATION
@@ -720,6 +758,8 @@ class ServingCore(Generic[R]):
         )
         is_useful = is_busy and budget.may_wait and (self._has_overhead or budget.is_learning)
         self.is_lazy = self._may_wait and (bool(self._target_s) or is_useful)
+        if self._priorities.is_active and self._priorities.has_higher_overload():
+            self.is_lazy = False  # a waiting batch of a lower priority would take their room
         self.is_lazy &= not self._is_parallel  # while one worker waits, the next takes the rows
         is_delayable = (
             self._may_wait

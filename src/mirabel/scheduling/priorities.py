@@ -118,6 +118,15 @@ class Priorities:
         levels = self._list_higher_levels(priority)
         return min([min(x.timeout_s, x.configured_timeout_s) for x in levels], default=math.inf)
 
+    def compute_higher_load(self, priority: int) -> float:
+        """Return how many workers the admitted requests above `priority` have lately occupied."""
+        work_s = sum([level.work_s for level in self._list_higher_levels(priority)])
+        return work_s / _ADMITTED_TIME_CONSTANT_S
+
+    def has_higher_overload(self) -> bool:
+        """Return whether the priorities above the lowest one in use overload the device alone."""
+        return self.overloaded_from < self._lowest_priority
+
     def has_lower_requests(self, priority: int, now_s: float) -> bool:
         """Return whether the queue may hold a request of a lower priority."""
         return priority < self._lowest_priority and any(

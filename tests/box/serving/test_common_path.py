@@ -173,16 +173,14 @@ def test_delayed_read_also_reports_the_input_that_arrives_meanwhile(monkeypatch)
     loop.wait(0.0, False)
     loop.handle_events()
     reported.clear()
-    sleep, poll = time.sleep, loop._epoll.poll
+    sleep = time.sleep
 
-    class SlowEpoll:
-        def poll(self, timeout_s, event_count_max):
-            if timeout_s:
-                sleep(0.002)
-                pairs[0][0].send(b"first")
-            return poll(timeout_s, event_count_max)
+    def poll_slowly(epoll, timeout_s):
+        sleep(0.002)
+        pairs[0][0].send(b"first")
+        return epoll.poll(timeout_s)
 
-    monkeypatch.setattr(loop, "_epoll", SlowEpoll())
+    monkeypatch.setattr("mirabel.box.serving.event_loop.poll_until_interrupted", poll_slowly)
     monkeypatch.setattr(time, "sleep", lambda _: pairs[1][0].send(b"second"))
     loop.wait(time.monotonic() + 60, False, 0.075)
     loop.handle_events()

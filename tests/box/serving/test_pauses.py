@@ -1,6 +1,7 @@
 """A pause at any point of the event loop must not make old input look new."""
 
 import contextlib
+import select
 import signal
 import socket
 import sys
@@ -13,6 +14,7 @@ import pytest
 from mirabel.box.serving import event_loop
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS
 from mirabel.box.serving.http import HeadCache, encode_reply
+from mirabel.box.serving.interruptible_poll import poll_until_interrupted
 from tests.box.serving.test_connection_isolation import LocalPool
 from tests.support.serving import encode_request
 
@@ -107,6 +109,22 @@ def test_backlog_of_several_reads_dates_no_request_too_late(monkeypatch, seed):
 @pytest.mark.parametrize("has_event", [False, True])
 def test_pause_of_a_long_poll_needs_no_sigcont(monkeypatch, has_event, read_delay_s):
     assert measure_error_after_freeze(monkeypatch, has_event, read_delay_s, 2) < TOLERANCE_S
+
+
+def test_first_pipeline_of_a_box_with_a_target_is_dated_from_before_a_freeze(monkeypatch):
+    assert measure_error_after_freeze(monkeypatch, False, 0.001, 0) < TOLERANCE_S
+
+
+@pytest.mark.parametrize("ready_count", [0, 1, 2, 16, 40])
+def test_interruptible_poll_reports_each_ready_descriptor_with_its_mask(ready_count):
+    with contextlib.ExitStack() as stack:
+        epoll, expected = stack.enter_context(select.epoll()), []
+        for _ in range(ready_count):
+            sender, receiver = map(stack.enter_context, socket.socketpair())
+            epoll.register(receiver, select.EPOLLIN | select.EPOLLET)
+            sender.send(b"input")
+            expected.append((receiver.fileno(), select.EPOLLIN))
+        assert poll_until_interrupted(epoll, 0.001) == expected
 
 
 def measure_error_after_freeze(monkeypatch, has_event, read_delay_s, earlier_count):

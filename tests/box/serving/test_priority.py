@@ -13,6 +13,7 @@ from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     compute_crowded_wait,
     generate_spare_fractions,
+    leave_occupied_core,
     raise_priority,
 )
 from tests.support.serving import run_server_process
@@ -65,3 +66,17 @@ def test_spare_time_is_the_idle_and_niced_time_of_the_allowed_cores(
     assert next(fractions) == 0.75
     write_ticks("cpu0 0 0 0 150 0 0 0 0", "cpu1 60 10 20 35 5 0 0 10")
     assert next(fractions) == expected
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it needs two cores")
+def test_worker_leaves_the_core_of_another_and_stays_unpinned(monkeypatch):
+    cores, masks, set_affinity = os.sched_getaffinity(0), [], os.sched_setaffinity
+    monkeypatch.setattr("mirabel.box.serving.priority._get_current_core", lambda: min(cores))
+    monkeypatch.setattr(
+        os, "sched_setaffinity", lambda pid, mask: (set_affinity(pid, mask), masks.append(mask))
+    )
+    leave_occupied_core({max(cores)})
+    leave_occupied_core(cores)
+    assert masks == []
+    leave_occupied_core({min(cores)})
+    assert masks == [cores - {min(cores)}, cores]

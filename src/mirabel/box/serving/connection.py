@@ -459,7 +459,6 @@ class Connection:
                     self._is_closing = not head.keep_alive
                     if is_last:
                         break
-                    self._pool.loop.has_shared_reads = True
                 elif not reader.has_unparsed_chunks:
                     self._wait_for_input(now_s)
                     break

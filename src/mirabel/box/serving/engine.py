@@ -21,7 +21,7 @@ from mirabel.box.serving.replay import MeteredBatch, Replay
 from mirabel.box.serving.reservations import Reservation
 from mirabel.box.serving.workers import WorkerPool
 from mirabel.box.shared_state import SharedState
-from mirabel.scheduling.core import SATURATED_FRACTION
+from mirabel.scheduling.core import SATURATED_FRACTION, TIMEOUT_MIN_S
 from mirabel.scheduling.replay import ReplayCore
 from mirabel.scheduling.settings import DEFAULT_PRIORITY
 
@@ -30,8 +30,6 @@ logger = logging.getLogger(__name__)
 _LOG_INTERVAL_S = 1.0
 # Admission stops once repairs of the plan have displaced a reservation for this many deadlines.
 _RESERVATION_DEADLINE_COUNT = 4
-# No box keeps a shorter timeout, so a client that sets one must not make the box count as late.
-_LATE_REFUSAL_AGE_MIN_S = 0.01
 _DEFERRED_ROW_COUNT_MAX = 16  # a larger request may need the device's thread
 
 
@@ -244,7 +242,7 @@ class InferenceEngine:
     ) -> None:
         """A refusal after the deadline counts as a late request, and not as refused rows."""
         age_s = now_s - arrival_s
-        if age_s > self._deadline_s or (age_s > timeout_s and age_s > _LATE_REFUSAL_AGE_MIN_S):
+        if age_s > self._deadline_s or (age_s > timeout_s and age_s > TIMEOUT_MIN_S):
             self.record_late_request(now_s, late_cause)
             self.counters.count_failure(task_indices, row_count)
             return

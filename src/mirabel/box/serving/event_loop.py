@@ -35,7 +35,6 @@ class EventLoop:
         self._handlers: dict[int, Callable[[int], None]] = {}
         self._events: deque[tuple[int, int]] = deque()
         self._deferred: deque[Callable[[], None]] = deque()
-        self.has_shared_reads = False  # a read has held several requests, or may do so
         self._is_rearmed = False  # since the last poll
         self._was_stopped = False  # during the current poll
         self._emptied_at_s = self._previously_emptied_at_s = time.monotonic()
@@ -141,8 +140,7 @@ class EventLoop:
             self.polled_at_s, timeout_s = time.monotonic(), 0.0
         elif timeout_s > 3600.0:
             timeout_s = 3600.0
-        # With cold caches the second takes 20 us more, which boxes that delay their reads save.
-        if timeout_s < _LONG_POLL_S or (read_delay_s and not self.has_shared_reads):
+        if timeout_s < _LONG_POLL_S:
             events = self._epoll.poll(timeout_s, EVENT_COUNT_MAX)
         elif (polled := poll_until_interrupted(self._epoll, timeout_s)) is None:
             events, self._was_stopped = [], True

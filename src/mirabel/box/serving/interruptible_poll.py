@@ -8,16 +8,26 @@ import ctypes
 import math
 import platform
 import select
+import struct
 
 EVENT_COUNT_MAX = 1024
-_EVENT_WORD_COUNT = 3 if platform.machine() == "x86_64" else 4  # only there is the struct packed
-_Events = ctypes.c_uint32 * (_EVENT_WORD_COUNT * EVENT_COUNT_MAX)
+# A wake-up finds the caches cold, so the buffer is small. A long poll usually ends with one event.
+_BUFFERED_EVENT_COUNT = 16
+# The mask and the descriptor in struct epoll_event, which is packed only on x86-64.
+_EVENT = struct.Struct("=Ii4x" if platform.machine() == "x86_64" else "=I4xi4x")
+_Events = ctypes.c_char * (_EVENT.size * _BUFFERED_EVENT_COUNT)
 _epoll_wait = ctypes.CDLL(None).epoll_wait
 
 
 def poll_until_interrupted(epoll: select.epoll, timeout_s: float) -> list[tuple[int, int]] | None:
     """As `epoll.poll`, but return None after an error, such as an interruption."""
-    words, step = _Events(), _EVENT_WORD_COUNT
-    count = _epoll_wait(epoll.fileno(), words, EVENT_COUNT_MAX, math.ceil(1000 * timeout_s))
-    events = [(words[start + step - 2], words[start]) for start in range(0, count * step, step)]
-    return events if count >= 0 else None
+    buffer = _Events()
+    count = _epoll_wait(epoll.fileno(), buffer, _BUFFERED_EVENT_COUNT, math.ceil(1000 * timeout_s))
+    if count == 1:
+        return [_EVENT.unpack_from(buffer)[::-1]]
+    if count < 0:
+        return None
+    events = [event[::-1] for event in _EVENT.iter_unpack(buffer.raw[: count * _EVENT.size])]
+    if count == _BUFFERED_EVENT_COUNT:
+        events += epoll.poll(0.0, EVENT_COUNT_MAX - count)
+    return events

@@ -24,6 +24,7 @@ _WORKER_NICENESS = 2
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
+_get_current_core = ctypes.PyDLL(None).sched_getcpu  # keeps the GIL
 
 
 def raise_priority(niceness: int, real_time_priority: int | None) -> None:
@@ -58,6 +59,21 @@ def yield_to_event_loop(server_pid: int) -> None:
     with contextlib.suppress(PermissionError):
         niceness = os.getpriority(os.PRIO_PROCESS, server_pid) + _WORKER_NICENESS
         os.setpriority(os.PRIO_PROCESS, 0, niceness)
+
+
+def leave_occupied_core(occupied_cores: set[int]) -> int:
+    """Move the calling thread off `occupied_cores` if it has another core, and return its core.
+
+    The kernel pulls a waiting thread to a core that falls idle, but not to one that falls to the
+    trainer. The thread is not pinned, since other programs may need any of the cores.
+    """
+    if _get_current_core() in occupied_cores:
+        cores = os.sched_getaffinity(0)
+        with contextlib.suppress(OSError):  # no core is left
+            os.sched_setaffinity(0, cores - occupied_cores)
+            os.sched_setaffinity(0, cores)
+    core: int = _get_current_core()
+    return core
 
 
 def set_real_time_level(thread_id: int, level: int) -> None:

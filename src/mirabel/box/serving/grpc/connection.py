@@ -81,7 +81,6 @@ class GrpcConnection(Connection):
 
     def start_session(self, now_s: float) -> None:
         self.session = http2.Session(self._pool.settings.header_bytes_max)
-        self._pool.loop.has_shared_reads = True
         self._limits = get_message_limits(self._pool)
         self._streams: dict[int, Stream] = {}
         self.blocked_streams: dict[Stream, float] = {}  # since when, the oldest first
