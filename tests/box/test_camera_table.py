@@ -21,9 +21,11 @@ def test_reader_gets_the_first_rows_of_the_latest_requests_once(datatype):
         cameras.add_frame(time_s % 2, bytes(rows.nbytes), time_s + 0.001)  # in the same interval
 
     onsets_s = [(0, 190.0), (1, 191.0)]
-    np.testing.assert_array_equal(cameras.take_frames(onsets_s), requests[190:, 0])
-    assert len(cameras.take_frames(onsets_s)) == 0
-    np.testing.assert_array_equal(cameras.take_frames([(0, 196.0)]), requests[196::2, 0])
+    frames, task_masks = cameras.take_frames(onsets_s)
+    np.testing.assert_array_equal(frames, requests[190:, 0])
+    assert task_masks == [1, 2] * 5
+    assert len(cameras.take_frames(onsets_s)[0]) == 0
+    np.testing.assert_array_equal(cameras.take_frames([(0, 196.0)])[0], requests[196::2, 0])
 
 
 def test_new_name_beyond_the_limit_replaces_only_a_silent_camera():

@@ -18,6 +18,7 @@ from mirabel.learning.variants.cameras import (
     NAMED_CAMERAS,
     SAMPLE_INTERVAL_S,
     get_route_camera,
+    get_task_mask,
 )
 
 # With every index in use, a new name takes that of a camera which has been silent for this long.
@@ -148,17 +149,19 @@ class CameraTable:
         first = (self._write_counts[camera] - size - start) // step + 1
         return (times_s[first:], frames[first:]) if first > 0 else (times_s, frames)
 
-    def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> Array:
-        """Return the new frames of each (camera, onset) since that onset, oldest first.
+    def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> tuple[Array, list[int]]:
+        """Return the new frames of each (camera, onset), oldest first, and their task masks.
 
         After a change of onset, all of the camera's frames are new: the caller has discarded them.
         """
         all_times_s, all_frames = [np.empty(0)], [self._frames[0, :0]]
+        masks: list[int] = []
         for camera, onset_s in onsets_s:
             if self._read_onsets_s.get(camera) != onset_s:
                 self._read_counts[camera], self._read_onsets_s[camera] = 0, onset_s
             times_s, frames = self.take_samples(camera)
             all_times_s.append(times_s[times_s >= onset_s])
             all_frames.append(frames[times_s >= onset_s])
-        ordered: Array = np.concatenate(all_frames)[np.concatenate(all_times_s).argsort()]
-        return ordered
+            masks += [get_task_mask(camera, self._task_masks[camera])] * len(all_frames[-1])
+        order = np.concatenate(all_times_s).argsort()
+        return np.concatenate(all_frames)[order], [masks[row] for row in order.tolist()]

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -138,10 +138,10 @@ class TrainerCore:
                 learner.load_turn(turn, read_log, now_s)
                 self._replace_turn((turn, learner))
 
-    def add_frames(self, frames: Array) -> None:
+    def add_frames(self, frames: Array, task_masks: Sequence[int] = ()) -> None:
         """Take the unlabelled frames of the job's `focus.drifted_cameras`, oldest first."""
         if self._learner is not None and self.job is not None:
-            self._learner.add_frames(frames)
+            self._learner.add_frames(frames, task_masks)
 
     def run_next_step(self, now_s: float) -> Progress:
         """Do at most one unit of work."""

@@ -107,7 +107,7 @@ class Trainer:
         cpu_start_s, job = time.process_time(), self._core.job
         cameras = job.focus.drifted_cameras if job and self._core.uses_frames else ()
         if cameras:
-            self._core.add_frames(self._shared_state.cameras.take_frames(cameras))
+            self._core.add_frames(*self._shared_state.cameras.take_frames(cameras))
         wake_time_s, message, has_run_step, has_new_snapshot = self._core.run_next_step(now_s)
         if has_new_snapshot:
             self._replace_snapshot(self._core.get_snapshot())

@@ -26,7 +26,7 @@ from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import CameraExamples
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.variants.camera_monitor import TICK_FRAME_COUNT_MAX
-from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, SAMPLE_INTERVAL_S
+from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, SAMPLE_INTERVAL_S, get_task_mask
 from mirabel.scheduling.demand import DemandReport
 
 
@@ -115,13 +115,16 @@ class SimulatedServer:
                 indices = indices[:: -math.ceil(len(indices) / TICK_FRAME_COUNT_MAX)][::-1]
                 yield camera, times_s[indices], self._context.pools.inputs[rows[indices]]
 
-    def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> Array:
+    def take_frames(self, onsets_s: Iterable[tuple[int, float]]) -> tuple[Array, list[int]]:
         """As `CameraTable.take_frames`, up to the last tick."""
-        samples = [
-            x for key, onset_s in onsets_s for x in self._rings.pop(key, ()) if x[0] >= onset_s
-        ]
-        frames: Array = self._context.pools.inputs[[row for _, row in sorted(samples)]]
-        return frames
+        samples = sorted(
+            (*x, key)
+            for key, onset_s in onsets_s
+            for x in self._rings.pop(key, ())
+            if x[0] >= onset_s
+        )
+        frames = self._context.pools.inputs[[row for _, row, _ in samples]]
+        return frames, [get_task_mask(camera, -1) for *_, camera in samples]
 
     def replace_heads(self, heads: AdaptedHeads, now_s: float) -> None:
         self.serve_until(now_s)

@@ -33,7 +33,7 @@ class SimulatedTrainer:
         box_index: int,
         conditions: BoxConditions,
         get_idle_units: Callable[[float], float],
-        take_frames: Callable[[Iterable[tuple[int, float]]], Array],
+        take_frames: Callable[[Iterable[tuple[int, float]]], tuple[Array, list[int]]],
     ) -> None:
         self._context = context
         self._versions = versions
@@ -93,7 +93,7 @@ class SimulatedTrainer:
     def run_next_step(self, now_s: float) -> TrainerMessage | None:
         self._now_s, job = now_s, self._core.job
         if job and job.focus.drifted_cameras:
-            self._core.add_frames(self._take_frames(job.focus.drifted_cameras))
+            self._core.add_frames(*self._take_frames(job.focus.drifted_cameras))
         self.wake_time_s, message, has_run_step, _ = self._core.run_next_step(now_s)
         if has_run_step:
             self.training_s += self._device.get_step_duration_s(0.0)

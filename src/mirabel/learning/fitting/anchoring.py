@@ -119,7 +119,8 @@ def _measure_class_moments(model: Model, weights: Weights, gate_data: LabelledDa
     if all(task.kind in ("count", "detection") for task in tasks):
         raise InputError(f"a {tasks[0].kind} has no confidence that could check an alignment")
     sample = gate_data.sample_rows(_MOMENT_ROW_COUNT_MAX, seed=0)
-    categories = class_moments.encode_categories(tasks, _stack_labels(model, sample, len(sample)))
+    labels = _stack_labels(model, sample, len(sample))
+    categories = class_moments.encode_categories(tasks, labels)
     if (category_count := categories.shape[1]) > class_moments.CATEGORY_COUNT_MAX:
         raise InputError(
             f"the tasks have {category_count} categories, and the limit for learning without "
@@ -146,7 +147,7 @@ def _measure_class_moments(model: Model, weights: Weights, gate_data: LabelledDa
         network.run_frozen(sample.inputs[rows], zeros, zeros, hook)
     if not (moments[0].any() and np.isfinite(moments).all()):
         raise InputError("its first layers have no batch norm on positions")
-    return class_moments.fit_class_moments(categories, moments)
+    return class_moments.fit_class_moments(tasks, labels, moments)
 
 
 def _stack_labels(model: Model, data: LabelledData, row_count: int) -> Array:

@@ -9,14 +9,14 @@ Every batch starts from the stable model, so errors cannot accumulate. See journ
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import CLASS_MOMENTS, Array, FloatArray, Weights
-from mirabel.learning.model.class_moments import count_aligned_layers, estimate_mix, predict_moments
+from mirabel.learning.model.class_moments import MomentModel, count_aligned_layers
 from mirabel.learning.model.detections import narrow_labels, select_confident_boxes
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.model.model_files import BASE_DIGEST
@@ -68,6 +68,7 @@ class Aligner:
         self._stable: Weights = {}
         self._base_digest = b""
         self._network: scales.ScaledNetwork | None = None  # for `_stable`
+        self._moments: MomentModel | None = None  # the same
         self._round_batch_count = 0
         self.has_labelled_base = False  # labels have moved the base away from the stable model
         self._has_aligned_base = False  # a variant that only alignment has made
@@ -79,6 +80,7 @@ class Aligner:
         """Start again, since the conditions have changed."""
         self._frames = DistinctFrames(2 * BATCH_SIZE)
         self._batch: Array | None = None
+        self._is_asked = np.zeros((0, 0), np.bool)  # by frame of that batch, and by task
         self._answers: list[_Answers] = []  # of that batch's passes so far
         self._changes = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
         self._confidence_gains = deque[FloatArray](maxlen=_WINDOW_BATCH_COUNT)
@@ -104,7 +106,7 @@ class Aligner:
             for name in model.parameter_shapes.keys() - _STATISTIC_NAMES
         )
         self._has_aligned_base = not (is_stable or self.has_labelled_base)
-        self._network, self._round_batch_count = None, 0
+        self._network, self._moments, self._round_batch_count = None, None, 0
 
     @property
     def stable_weights(self) -> Weights:
@@ -114,14 +116,33 @@ class Aligner:
     @property
     def expects_estimate(self) -> bool:
         """Whether it has an estimate, or a few more passes may give the drift's first."""
-        is_new = len(self._changes) < _DECIDING_BATCH_COUNT and CLASS_MOMENTS in self._stable
+        is_new = len(self._changes) < _DECIDING_BATCH_COUNT and self._has_targets()
         return is_new or self.estimate is not None
 
-    def add_frames(self, frames: Array) -> None:
-        if CLASS_MOMENTS in self._stable and self._round_batch_count < _ROUND_BATCH_COUNT_MAX:
+    def add_frames(self, frames: Array, task_masks: Sequence[int] = ()) -> None:
+        """`task_masks` has the tasks of each frame's camera. By default they are `task_indices`."""
+        if len(frames) and self._round_batch_count < _ROUND_BATCH_COUNT_MAX and self._has_targets():
+            task_masks = task_masks or [sum(1 << x for x in self._list_task_indices())] * len(
+                frames
+            )
             variation = float(self._stable[scales.ANCHOR_VARIATION][0])
             contrast_min = variation / scales.DEVIATION_RATIO_MAX
-            self._frames.add_frames(frames[-2 * BATCH_SIZE :], contrast_min)
+            rows = slice(-2 * BATCH_SIZE, None)
+            self._frames.add_frames(frames[rows], task_masks[rows], contrast_min)
+
+    def _has_targets(self) -> bool:
+        """Whether the gate has shown the drifted cameras' scenes, and a task can check a step."""
+        if CLASS_MOMENTS not in self._stable:
+            return False
+        moments, tasks = self._get_moments(), self._list_task_indices()
+        kinds = {self._model.spec.tasks[x].kind for x in moments.list_related_tasks(tasks)}
+        return moments.has_scenes(tasks) and not kinds <= {"count", "detection"}
+
+    def _get_moments(self) -> MomentModel:
+        if self._moments is None:
+            tensors = (self._stable[name] for name in (CLASS_MOMENTS, scales.ANCHOR_LABELS))
+            self._moments = MomentModel(self._model.spec.tasks, *tensors)
+        return self._moments
 
     def apply_estimate(self, estimate: Estimate, weights: Weights) -> None:
         """Set `weights` to the aligned stable model."""
@@ -136,7 +157,9 @@ class Aligner:
         frames = self._frames.frames
         has_batch = len(frames) >= BATCH_SIZE and self._round_batch_count < _ROUND_BATCH_COUNT_MAX
         if self._batch is None and has_batch:
-            self._batch = np.stack([frames.pop() for _ in range(BATCH_SIZE)])
+            inputs, masks = zip(*(frames.pop() for _ in range(BATCH_SIZE)), strict=True)
+            self._batch, tasks = np.stack(inputs), range(self._model.task_count)
+            self._is_asked = np.array([[mask >> x & 1 for x in tasks] for mask in masks], np.bool)
         return self._batch
 
     def run_pass(self) -> None:
@@ -150,15 +173,14 @@ class Aligner:
         gain, shift = stable[scales.GAIN], stable[scales.SHIFT]
         targets = np.zeros((2, 0), np.float32)
         if self._answers:
-            tasks, gate_labels = self._model.spec.tasks, stable[scales.ANCHOR_LABELS]
+            gate_labels = stable[scales.ANCHOR_LABELS]
             labels = gate_labels if len(self._answers) == 2 else self._answers[-1].labels
             if len(self._answers) == _PASS_COUNT - 1:
                 gains = self._answers[2].confidences - self._answers[1].confidences
                 if not prefers_gate_mix(gains, self._mix_gains):
                     labels = self._answers[1].labels
                 self._mix_gains.append(np.nan_to_num(gains))
-            mix = estimate_mix(tasks, labels, gate_labels)
-            targets = predict_moments(stable[CLASS_MOMENTS], mix)
+            targets = self._get_moments().predict_moments(labels, self._is_asked)
 
         def align_layer(part: slice, moments: FloatArray) -> tuple[FloatArray, FloatArray]:
             own, moments = statistics[:, part], moments.mean(axis=0)
@@ -193,7 +215,8 @@ class Aligner:
         gains = np.bincount(batch.task_indices, 1.0 * was_wrong - is_wrong)
         changed_counts = np.bincount(batch.task_indices, was_wrong != is_wrong)
         is_better = gains.sum() > _LABEL_Z_SCORE_MIN * math.sqrt(changed_counts.sum())
-        if is_better and (gains >= -np.sqrt(changed_counts)).all():
+        # No step can lose on labels that only correct mistakes.
+        if is_better and not was_wrong.all() and (gains >= -np.sqrt(changed_counts)).all():
             self.estimate = self._confirmed = estimate
 
     def _find_wrong(self, batch: Batch, changes: FloatArray | float) -> Array:
@@ -244,17 +267,19 @@ class Aligner:
 
     def _decide_answers(self, weights: Weights, features: FloatArray) -> _Answers:
         model, labels, confidences = self._model, [], []
+        related = self._get_moments().list_related_tasks(self._list_task_indices())
         for index, task in enumerate(model.spec.tasks):
             task_indices = np.full(len(features), index)
             probabilities = model.classify_features(weights, features, task_indices)
             labels.append(model.decide_labels(probabilities, task_indices))
             if task.kind == "detection":
                 labels[-1] = np.array([*map(select_confident_boxes, labels[-1])], object)
-            elif task.kind == "classification":
+            elif task.kind == "classification" and index in related:
                 confidences.append(probabilities.max(axis=1))
-            elif task.kind == "multi_label":
+            elif task.kind == "multi_label" and index in related:
                 flags = probabilities[:, : task.class_count]
                 confidences.append(np.maximum(flags, 1 - flags).mean(axis=1))
+        confidences = confidences or [np.zeros(len(features), np.float32)]  # the tasks have changed
         return _Answers(narrow_labels(np.stack(labels)), np.mean(confidences, axis=0))
 
 

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -16,20 +17,20 @@ _REPEAT_DIFFERENCE_MAX = 0.5
 
 class DistinctFrames:
     def __init__(self, frame_count_max: int) -> None:
-        self.frames = deque[Array](maxlen=frame_count_max)
+        self.frames = deque[tuple[Array, int]](maxlen=frame_count_max)  # each with its task mask
         self._thumbnails = deque[FloatArray](maxlen=_THUMBNAIL_COUNT)
 
-    def add_frames(self, frames: Array, contrast_min: float) -> None:
+    def add_frames(self, frames: Array, task_masks: Sequence[int], contrast_min: float) -> None:
         """`contrast_min` is a standard deviation, in the frames' units."""
         known = np.array(self._thumbnails)
-        for frame in frames:
+        for frame, task_mask in zip(frames, task_masks, strict=True):
             thumbnail = _create_thumbnail(frame)
             if not (contrast := thumbnail.std()) > contrast_min:  # or it is not finite
                 continue
             known = known.reshape(-1, len(thumbnail))
             difference = (known - thumbnail).std(axis=1).min(initial=np.inf)
             if difference > max(_REPEAT_DIFFERENCE_MAX * contrast, contrast_min):
-                self.frames.append(frame.copy())
+                self.frames.append((frame.copy(), task_mask))
                 self._thumbnails.append(thumbnail)
                 known = np.vstack([known, thumbnail])
 

@@ -1,6 +1,7 @@
 """Local training on one box. The caller owns the clock and charges each step's units."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -205,10 +206,10 @@ class LocalLearner:
         """Labels that are too few to earn a step get one."""
         self._sample_credit = max(self._sample_credit, self._settings.batch_size)
 
-    def add_frames(self, frames: Array) -> None:
+    def add_frames(self, frames: Array, task_masks: Sequence[int] = ()) -> None:
         """Take unlabelled frames of the cameras that `set_input_drift` named, oldest first."""
         if self._aligner is not None and self._drifted_cameras:
-            self._aligner.add_frames(frames)
+            self._aligner.add_frames(frames, task_masks)
 
     def set_input_drift(
         self, cameras: tuple[tuple[int, float], ...], task_indices: frozenset[int], is_alarmed: bool

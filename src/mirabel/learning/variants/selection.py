@@ -17,7 +17,12 @@ from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import CameraExamples, Examples
 from mirabel.learning.training.unused_labels import UsedLabels
 from mirabel.learning.variants.alarms import TaskAlarms
-from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA, NAMED_CAMERAS, UNKNOWN_CAMERA
+from mirabel.learning.variants.cameras import (
+    ALL_TASKS_CAMERA,
+    NAMED_CAMERAS,
+    UNKNOWN_CAMERA,
+    get_task_mask,
+)
 from mirabel.learning.variants.corrections import CorrectionDetector
 from mirabel.learning.variants.evidence import Camera, describe_condition
 from mirabel.learning.variants.input_matching import InputMatcher, select_one_drift
@@ -904,10 +909,8 @@ class VariantSelector:
         return LabelFilter(functions, tuple(indices_by_task))
 
     def _list_camera_tasks(self, camera: int) -> frozenset[int]:
-        mask = -1 if camera == ALL_TASKS_CAMERA else 1 << camera
-        if camera > ALL_TASKS_CAMERA:
-            mask = self._cameras[camera].monitor.task_mask
-        return _list_masked_tasks(mask, self._task_count)
+        named_mask = self._cameras[camera].monitor.task_mask if camera > ALL_TASKS_CAMERA else 0
+        return _list_masked_tasks(get_task_mask(camera, named_mask), self._task_count)
 
     def _collect_tasks(self, cameras: Iterable[int]) -> frozenset[int]:
         return frozenset[int]().union(*map(self._list_camera_tasks, cameras))

@@ -1,7 +1,7 @@
 """A box's learner, as the selector directs it. The caller owns the clock and charges each step."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -170,9 +170,9 @@ class VariantLearner:
             learner.add_examples(examples.select_rows(rows), now_s, positions[rows])
         learner.earn_first_step()
 
-    def add_frames(self, frames: Array) -> None:
+    def add_frames(self, frames: Array, task_masks: Sequence[int] = ()) -> None:
         """Take the unlabelled frames of the focus's `drifted_cameras`, oldest first."""
-        self._learner.add_frames(frames)
+        self._learner.add_frames(frames, task_masks)
 
     def count_untrained_examples(self) -> None:
         """Keep the weight of a box that serving leaves no compute, or quiet boxes would take it."""
