@@ -15,6 +15,6 @@ count toward the mix and the confidence. The same run then erred on 13% against 
 
 **Open.** Cameras with different scenes for the same task still share one target. That was not measured.
 
-**A related lead.** The labels that decide a doubtful alignment could be mistakes alone, on which no step can lose. They now need one that the stable model gets right.
+**A related lead.** The labels that decide a doubtful alignment could be mistakes alone, on which no step can lose. They now need one whose answer was right. Asking the trainer's own pass failed, since its precision differs from the server's, and it gets a few of those mistakes right.
 
 **Tests.** `tests/learning/test_task_scenes.py` and `test_labels_of_mistakes_alone_do_not_confirm_an_alignment`.

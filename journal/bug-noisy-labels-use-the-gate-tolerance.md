@@ -12,5 +12,4 @@
 
 **Cause.** In the last run, every step on those labels loses a little. The gate allows the stable model half a point below its reference on each task. It got there in three rounds, and the gate refused six of the next seven.
 
-**Attempt.** With `variants.stable_gate_tolerance=0.0001`, that run had 17.35%. But a few of the gate's 2,000 rows change with any step, so nearly no tolerance also refuses the steps that follow a slow drift which the gate's data lacks.
-That cost was not measured, so the default stays.
+**Attempt.** With `variants.stable_gate_tolerance=0.0001`, that run had 17.35%, and still committed every round. The same setting decides whether a variant is harmless on its other tasks, so the default stays.

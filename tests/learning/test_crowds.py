@@ -6,7 +6,6 @@ import pytest
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.training import alignment
 from mirabel.learning.training.crowds import may_lose_answers
-from mirabel.learning.training.gradients import Batch
 from tests.support.alignment import ALARM, FOG, ON_VARIANT, Fleet, anchor_version_1
 
 MIXED = np.arange(120) % 10
@@ -142,20 +141,3 @@ def test_mild_drift_whose_aligned_answers_have_the_gate_s_mix_has_no_crowd():
 def test_stable_answers_of_one_class_show_no_crowd_although_the_confidence_rises_little():
     arrays = [item[None] for item in (create_answers(1), create_answers(0.25), MIXED)]
     assert not may_lose_answers([TaskSpec("task", 10)], *arrays, is_mild=True)
-
-
-@pytest.mark.parametrize("has_only_mistakes", [False, True])
-def test_labels_of_mistakes_alone_do_not_confirm_an_alignment(monkeypatch, has_only_mistakes):
-    monkeypatch.setattr(alignment, "_CONFIDENCE_GAIN_MIN", 1.0)
-    model, weights = anchor_version_1()
-    aligner = alignment.Aligner(model)
-    aligner.start_round(weights, True)
-    aligner.task_indices = frozenset([0])
-    aligner.add_frames(FOG.inputs[:64])
-    while aligner.plan_pass() is not None:
-        aligner.run_pass()
-    tasks = np.zeros(len(FOG), np.intp)
-    answers = model.decide_labels(model.predict(weights, FOG.inputs, tasks).probabilities, tasks)
-    rows = np.flatnonzero((answers != FOG.labels[0]) | (not has_only_mistakes))[:64]
-    aligner.check_labels(Batch(FOG.inputs[rows], tasks[rows], FOG.labels[0][rows], np.arange(64)))
-    assert (aligner.estimate is None) == has_only_mistakes

@@ -115,8 +115,18 @@ def test_labels_decide_an_alignment_that_its_answers_leave_in_doubt(
     core.add_frames(create_frames(64, 2, has_fog=True).inputs)
     assert run_until_idle(core, STOP_TIME_S)[0] == []
     examples = list_examples(frames)
+    examples.is_wrong[::4] = False
     core.add_labels(examples, STOP_TIME_S, 1 + np.arange(len(examples)))
     checkpoints, _ = run_until_idle(core, STOP_TIME_S + 1)
     assert len(checkpoints) == has_estimate
     for checkpoint in checkpoints:
         assert (count_frames(checkpoint), checkpoint.header.next_used_labels.position) == (64, 0)
+
+
+def test_labels_of_mistakes_alone_do_not_confirm_an_alignment(core, monkeypatch):
+    monkeypatch.setattr(alignment, "_CONFIDENCE_GAIN_MIN", 1.0)
+    core.add_frames(create_frames(64, 2, has_fog=True).inputs)
+    run_until_idle(core, STOP_TIME_S)
+    examples = list_examples(create_frames(20, 1, True))
+    core.add_labels(examples, STOP_TIME_S, 1 + np.arange(len(examples)))
+    assert not any(map(count_frames, run_until_idle(core, STOP_TIME_S + 1)[0]))

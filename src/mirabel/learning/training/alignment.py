@@ -215,8 +215,7 @@ class Aligner:
         gains = np.bincount(batch.task_indices, 1.0 * was_wrong - is_wrong)
         changed_counts = np.bincount(batch.task_indices, was_wrong != is_wrong)
         is_better = gains.sum() > _LABEL_Z_SCORE_MIN * math.sqrt(changed_counts.sum())
-        # No step can lose on labels that only correct mistakes.
-        if is_better and not was_wrong.all() and (gains >= -np.sqrt(changed_counts)).all():
+        if is_better and (gains >= -np.sqrt(changed_counts)).all():
             self.estimate = self._confirmed = estimate
 
     def _find_wrong(self, batch: Batch, changes: FloatArray | float) -> Array:

@@ -359,6 +359,9 @@ class LocalLearner:
 
     def _plan_label_check(self) -> Step | None:
         """It draws no label: the update has only the alignment."""
+        counts, wrong_counts = self.labels.count_by_task(len(self.labels))
+        if sum(wrong_counts) == sum(counts):  # no step can lose on labels of mistakes alone
+            return None
         positions = self.labels.list_labels(0)[0][-_CHECKED_FRAME_COUNT * self._model.task_count :]
         frames = self._store.read_frames(positions, _CHECKED_FRAME_COUNT, self._task_priorities)
         if frames is None or len(frames[0].inputs) < _CHECKED_FRAME_COUNT // 2:
