@@ -65,6 +65,10 @@ class SwapRecorder:
 
     async def finish_recording(self, clock_offset_s: float) -> None:
         await self._thread.run(self.record_swaps, clock_offset_s)
+        try:
+            await self._thread.run(sync_swap_log, self._data_dir)
+        except OSError as error:
+            self._failures.record_failure(error)
 
     def record_swaps(self, clock_offset_s: float) -> None:
         """`clock_offset_s` is the wall clock minus the monotonic clock."""
@@ -94,14 +98,14 @@ class SwapRecorder:
     async def sync_periodically(self, disk: DiskThread) -> None:
         """Bound what a power loss takes, whatever the kernel's writeback interval is."""
         failures = FailureLog("swap_log_sync")
-        while True:
-            await asyncio.sleep(SYNC_INTERVAL_S)
+        while True:  # an earlier agent may have ended before its next sync
             try:
                 await disk.run(sync_swap_log, self._data_dir)
             except OSError as error:
                 failures.record_failure(error)
             else:
                 failures.record_success()
+            await asyncio.sleep(SYNC_INTERVAL_S)
 
     def _record_suspend(self, clock_offset_s: float) -> None:
         """Log a suspend since the previous call as a gap that begins at that call."""
