@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.box.agent import downloader
 from mirabel.box.agent.byte_budget import ByteBudget
@@ -10,6 +11,7 @@ from mirabel.box.serving.models import ModelLoader
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage import models
 from mirabel.common.files import compute_digest
+from mirabel.learning.exchange.variants import VariantPointer
 from mirabel.learning.model.base_weights import split_model
 from tests.box.agent.test_model_versions import corrupt_file
 from tests.support.anchored_fleets import MODEL, create_anchored_model
@@ -35,7 +37,7 @@ def list_bases(box):
     return {path.stem for path in box.data_dir.glob("models/*.base")}
 
 
-async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_it(
+async def test_a_base_is_downloaded_and_hashed_once_and_kept_until_another_is_stored(
     box, fleet, monkeypatch
 ):
     digests = []
@@ -63,7 +65,10 @@ async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_
     assert len(fleet.list_paths(f"/v1/models/{first}")) == 1
     await box.wait_for_version(fleet.add_version(fleet.pointers[5].digest).version)
     await box.wait_for_version(fleet.commit_version().version)
-    assert list_bases(box) == {second}
+    assert list_bases(box) == {first, second}
+    third = publish_seed(fleet, 3)
+    await box.wait_for_version(fleet.pointers[-1].version)
+    assert list_bases(box) == {second, third}
 
 
 async def test_a_corrupt_download_of_a_base_is_repeated(box, fleet):
@@ -182,3 +187,48 @@ async def test_deleted_model_directory_is_restored(box, fleet, has_new_version):
         await box.wait_for_version(fleet.commit_version().version)
     await wait_until_async(box.state.get_announcement().path.exists)
     assert list_bases(box) == {digest}
+
+
+@pytest.mark.parametrize("command", ["rollback_version", "restored_version", "abort"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_budget_does_not_delay_the_base_that_replaces_a_withdrawn_model(
+    box, fleet, monkeypatch, command, is_restarted
+):
+    """The box has never had the good model, and the first attempt to download its base fails."""
+    path = f"/v1/models/{publish_seed(fleet, 1)}"
+    publish_seed(fleet, 2)
+    good, bad = fleet.pointers[1:]
+    if command == "abort":
+        canary = VariantPointer(1, 3, bad.digest, canary=True)
+        fleet.pointers[-1] = replace(
+            bad, digest=good.digest, variants=(canary,), assigned_variant=1
+        )
+    await box.boot()
+    await box.wait_for_version(3, variant=int(command == "abort"))
+    box.state.set_serving_version(3)
+    await box.wait_for_requests("/v1/reports", 2)
+    monkeypatch.setattr(ByteBudget, "allows_transfer", lambda *_: False)
+    monkeypatch.setattr(ByteBudget, "admit_report", lambda *_: True, raising=False)
+    monkeypatch.setattr(ByteBudget, "allows_new_version", lambda _: False, raising=False)
+    if is_restarted:
+        await box.stop()
+    content = fleet.files.pop(path)
+    fields = {} if command == "abort" else {command: 4, "command_version": 4}
+    fleet.add_version(good.digest, **fields)
+    if is_restarted:
+        await box.restart_agent()
+    await wait_until_async(lambda: fleet.list_paths(path))
+    fleet.files[path] = content
+    await box.wait_for_version(4)
+
+
+async def test_previous_base_outlasts_the_files_that_name_it(box, fleet):
+    path = f"/v1/models/{publish_seed(fleet, 1)}"
+    await box.boot()
+    await box.wait_for_version(2)
+    publish_seed(fleet, 2)
+    await box.wait_for_version(3)
+    for _ in range(3):
+        await box.wait_for_version(fleet.commit_version().version)
+    await box.wait_for_version(fleet.add_version(fleet.pointers[1].digest).version)
+    assert len(fleet.list_paths(path)) == 1

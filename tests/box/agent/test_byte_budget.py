@@ -132,3 +132,18 @@ def test_reports_leave_most_of_what_accrues_to_a_waiting_download(tmp_path):
     assert min(report_counts) >= 9
     budget.save_for_download(0)
     assert budget.allows_transfer(Priority.UPLOAD, 2_000_000)
+
+
+@pytest.mark.parametrize("used_bytes", [15 * MEGABYTE, 29_950_000, 31 * MEGABYTE])
+def test_box_that_is_ahead_of_its_budget_reports_within_the_monthly_limit(tmp_path, used_bytes):
+    start_s, uptime_s, report_count = datetime(2030, 4, 1, tzinfo=UTC).timestamp(), 0, 0
+    budget = ByteBudget(tmp_path, 30 * MEGABYTE, lambda: start_s, lambda: uptime_s)
+    budget.add_bytes(used_bytes)
+    while uptime_s < 10 * DAY_S:
+        if budget.admit_report(1000):
+            assert not budget.allows_new_version()
+            budget.add_bytes(20_000)
+            report_count += 1
+        uptime_s += 60
+    # A tenth of ten days' bytes pays for 49 reports.
+    assert report_count == min(49, max(0, 30 * MEGABYTE - used_bytes) // 20_000)

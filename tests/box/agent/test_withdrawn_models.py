@@ -2,10 +2,12 @@
 
 import asyncio
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
 
+from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.models import ModelStore
 from mirabel.learning.exchange.variants import VariantPointer
@@ -140,3 +142,21 @@ async def test_canary_that_returns_is_not_held_at_its_announcement(box, fleet, m
     fleet.pointers[-1] = tagged
     await box.wait_for_version(2, variant=1)
     assert announcements == [(2, 0, False), (2, 1, False)]
+
+
+async def test_box_that_is_ahead_of_its_budget_follows_only_a_rollback(box, fleet, monkeypatch):
+    offset_s = 60 - time.time()  # the start of a month
+    box.get_wall_clock_offset_s = lambda: offset_s
+    await box.boot(monthly_bytes_max=10**13)  # it has a report's tenth after 54 ms
+    await box.wait_for_version(1)
+    byte_counts, add_bytes = [10**12], ByteBudget.add_bytes
+    monkeypatch.setattr(
+        ByteBudget, "add_bytes", lambda x, _: byte_counts and add_bytes(x, byte_counts.pop())
+    )
+    await wait_until_async(lambda: not byte_counts)
+    await box.wait_for_requests("/v1/reports", 2)
+    fleet.add_version(add_model(fleet, 2), command_version=2)
+    await box.wait_for_requests("/v1/reports", 3)
+    assert box.get_version() == 1
+    fleet.add_version(add_model(fleet, 3), command_version=3, rollback_version=3)
+    await box.wait_for_version(3)

@@ -2,6 +2,7 @@
 
 import calendar
 import logging
+import math
 import time
 from collections.abc import Callable
 from enum import IntEnum
@@ -23,6 +24,7 @@ WRITE_AHEAD_BYTES = 1 << 16
 CLOCK_SAVE_INTERVAL_S = 600.0
 # Of what accrues while a download waits. The rest pays for reports, which may name a rollback.
 _SAVED_FRACTION = 0.9
+_ISOLATED_REPORT_BYTES = 20_000  # with its connections' handshakes
 
 
 class Priority(IntEnum):
@@ -68,6 +70,8 @@ class ByteBudget:
         self._stored = Usage(1, 0, 0)
         self._awaited_bytes = 0
         self._saving_start: tuple[int, float, int] | None = None  # month, allowed and used bytes
+        self._report_time_s = -math.inf  # the uptime at the last report
+        self._is_download_reserved = True  # by that report
         if bytes_max is not None:
             self._read_usage(bytes_max)
 
@@ -83,6 +87,29 @@ class ByteBudget:
         if priority > Priority.DOWNLOAD and self._awaited_bytes:
             byte_count += self._compute_saved_bytes(allowed_bytes)
         return self._used_bytes + byte_count + priority * self.model_bytes <= allowed_bytes
+
+    def admit_report(self, byte_count: int) -> bool:
+        """Return whether to send a report now. Its reply may name a withdrawal.
+
+        So a box that is ahead of its budget still spends a tenth of what accrues on reports, until
+        it has used the whole month's bytes.
+        """
+        is_affordable = self.allows_transfer(Priority.REPORT, byte_count)
+        if self._bytes_max is None:
+            return is_affordable
+        now_s = self._get_uptime_s()
+        accrued_bytes = self._bytes_max * (now_s - self._report_time_s) / (31 * DAY_S)
+        is_due = (1 - _SAVED_FRACTION) * accrued_bytes >= _ISOLATED_REPORT_BYTES
+        has_room = self._used_bytes + _ISOLATED_REPORT_BYTES <= self._bytes_max
+        if is_admitted := is_affordable or (is_due and has_room):
+            self._report_time_s, self._is_download_reserved = now_s, is_affordable
+        return is_admitted
+
+    def allows_new_version(self) -> bool:
+        """An affordable report has reserved the bytes of the version that it names."""
+        return self._is_download_reserved or self.allows_transfer(
+            Priority.DOWNLOAD, self.model_bytes
+        )
 
     def save_for_download(self, byte_count: int) -> None:
         """Keep reports and uploads from spending what a download waits for. Zero ends that."""

@@ -234,6 +234,11 @@ class ModelInstaller:
             )
             if not is_affordable and self.planner.is_optional(fetch):
                 return
+            is_newer = fetch.file.version > self._get_announced_version()
+            if is_newer and not (context.budget.allows_new_version() or self._is_budget_waived()):
+                raise _BudgetError(
+                    f"monthly_bytes_max does not allow version {fetch.file.version} yet"
+                )
             # On a slow link, a download that started again at each version would never finish.
             unfinished = self._unfinished if self._downloader.has_progress() else None
             if unfinished and self.planner.is_worth_finishing(unfinished[0]):
@@ -348,7 +353,6 @@ class ModelInstaller:
         store.delete_models({*store.list_models()} - kept_files)
         store.derive_models(model, sources)
         store.delete_models(obsolete_bases)
-        store.delete_unused_bases(map(store.find_base_digest, sources))
 
     async def _fetch_unless_intact(self, file: ModelFile) -> Bytes | None:
         context = self._context
@@ -385,8 +389,7 @@ class ModelInstaller:
     async def _fetch_base(self, digest: str) -> Bytes:
         context = self._context
         base_bytes = context.model.file_bytes  # the whole of version 1 is about as large
-        # As in `_wait_for_budget`, a box with no model is exempt.
-        if context.shared_state.get_serving_version():
+        if context.shared_state.get_serving_version() and not self._is_budget_waived():
             remaining_bytes = base_bytes - self._downloader.count_received_bytes(digest)
             needed_bytes = remaining_bytes + context.budget.model_bytes
             if not context.budget.allows_transfer(Priority.DOWNLOAD, needed_bytes):
@@ -414,7 +417,8 @@ class ModelInstaller:
         try:
             history = self._read_task_history()
             store.delete_models({*store.list_models()} - kept_files)
-            store.delete_unused_bases(base_digests)
+            if bases:  # until then, a rollback or the end of a canary needs no download of one
+                store.delete_unused_bases(base_digests)
             for digest, base in bases.items():
                 store.write_base(digest, base)
             for file in sorted(models):
@@ -428,6 +432,8 @@ class ModelInstaller:
         except (OSError, InvalidModelError) as error:
             self._has_write_failed = isinstance(error, OSError)
             store.expire_verifications()  # a damaged base may be the cause
+            if self._has_write_failed:  # the disk may be full
+                store.delete_unused_bases(base_digests)
             raise
         self._has_write_failed = False
 
@@ -573,11 +579,12 @@ class ModelInstaller:
         announcement = self._context.shared_state.get_announcement()
         return announcement.version if announcement else 0
 
-    async def _wait_for_budget(self, interval_s: float) -> None:
-        """Keep retries within the budget, unless the box has no model and so is of no use.
+    def _is_budget_waived(self) -> bool:
+        """A box with no model is of no use, and one with a withdrawn model answers wrongly."""
+        return not self._get_announced_version() or self.planner.is_replacement_urgent()
 
-        A first attempt needs no check: the report that named the version has reserved its bytes.
-        """
+    async def _wait_for_budget(self, interval_s: float) -> None:
+        """Keep retries within the budget."""
         budget = self._context.budget
-        while self._get_announced_version() and not budget.allows_transfer(Priority.DOWNLOAD, 0):
+        while not (budget.allows_transfer(Priority.DOWNLOAD, 0) or self._is_budget_waived()):
             await asyncio.sleep(interval_s)

@@ -79,9 +79,24 @@ class ModelPlanner:
         """Return whether a command has replaced `file`, or has ended it as this box's canary."""
         if (pointer := self.pointer) is None:
             return False
+        return file.version < pointer.command_version or self._is_ended_canary(file)
+
+    def _is_ended_canary(self, file: ModelFile) -> bool:
         was_canary = file.variant != STABLE and file.digest in self._canary_digests
-        is_offered = any(item.digest == file.digest for item in self._offered_files.values())
-        return file.version < pointer.command_version or (was_canary and not is_offered)
+        return was_canary and all(x.digest != file.digest for x in self._offered_files.values())
+
+    def is_replacement_urgent(self) -> bool:
+        """Return whether the installed model was withdrawn, and not merely given a successor."""
+        pointer, file = self.pointer, self.installed
+        if pointer is None or file is None or pointer.version < file.version:
+            return False
+        if file.version < max(pointer.rollback_version or 0, pointer.restored_version or 0):
+            return True
+        # A restarted agent does not know that its variant was a canary.
+        is_removed = file.variant not in pointer.list_kept_variants(file.version)
+        return self._is_ended_canary(file) or (
+            is_removed and file.version >= pointer.command_version
+        )
 
     def _get_installed_pointer(self) -> ModelPointer | None:
         """The box chooses within its installed version until it has fetched a newer one."""

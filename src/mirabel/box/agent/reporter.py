@@ -7,7 +7,6 @@ import random
 import time
 from collections.abc import Callable
 
-from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
@@ -112,7 +111,7 @@ class Reporter:
             while True:
                 self._polls.poll_time_s = math.inf
                 self._schedule_poll()
-                if self._context.budget.allows_transfer(Priority.REPORT, REPORT_BYTES):
+                if self._context.budget.admit_report(REPORT_BYTES):
                     await self._send_report()
                 else:
                     self._streams.close_streams()

@@ -183,6 +183,7 @@ def create_version(
         details=blobs.add_blob("details", content),
         command_version=head.current.command_version,
         restored_version=head.current.restored_version,
+        rollback_version=head.current.rollback_version,
     )
 
 

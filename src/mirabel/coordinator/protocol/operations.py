@@ -77,6 +77,7 @@ class _NewVersion(NamedTuple):
     canary_tag: str | None = None  # set if `candidate` becomes a canary
     rollout: Rollout | None = None  # by default, the command aborts any that runs
     keeps_models: bool = False  # those of every box outside the canary
+    rollback_target: int | None = None
 
 
 def _allow_change(_: Assessment) -> None:
@@ -188,6 +189,7 @@ class Operations:
                 f"rollback to version {old_version}",
                 {variant: _remove_delta(item) for variant, item in old.models.items()},
                 replace(details, table=table),
+                rollback_target=old_version,
             )
 
         await self._commit_version(precondition, _allow_change, plan_version)
@@ -395,6 +397,8 @@ class Operations:
             version = create_version(head, blobs, new.models, new.details)
             if not new.keeps_models:
                 version = replace(version, command_version=version.version)
+            if new.rollback_target:
+                version = replace(version, rollback_version=version.version)
             catalog = catalog.add_version(version)
             await command_blobs.replicate_blobs(blobs)
             if (await committer.store.read_existing_head())[1] != revision:

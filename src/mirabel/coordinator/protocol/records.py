@@ -67,8 +67,9 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
     version: int
     variants: tuple[StoredVariant, ...] = ()
     details: BlobKey | None = None  # a `VersionDetails`
-    command_version: int = 0  # these two are as in `ModelPointer`
+    command_version: int = 0  # these three are as in `ModelPointer`
     restored_version: int | UnsetType = UNSET
+    rollback_version: int | UnsetType = UNSET
 
     @property
     def pointer(self) -> ModelPointer:
@@ -80,6 +81,7 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
             tuple(item.pointer for item in self.variants),
             command_version=self.command_version,
             restored_version=self.restored_version,
+            rollback_version=self.rollback_version,
         )
 
     @property

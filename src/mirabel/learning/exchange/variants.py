@@ -50,6 +50,7 @@ class ModelPointer(Message, frozen=True):
     further_variants: tuple[VariantPointer, ...] = ()
     class_mix: tuple[bytes, ...] = ()  # as in `GateReference`
     restored_version: int | UnsetType = UNSET  # the first of the last restore, since 0.8.0
+    rollback_version: int | UnsetType = UNSET  # the last that a rollback committed, since 0.8.0
 
     @property
     def models(self) -> dict[int, VariantPointer]:
