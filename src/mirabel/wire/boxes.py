@@ -46,6 +46,7 @@ DIGEST_HEADER = "Mirabel-Digest"
 BASE_VERSION_HEADER = "Mirabel-Base-Version"
 DEFERRED_RECEIPT_HEADER = "Mirabel-Deferred-Receipt"
 OFFSET_HEADER = "Mirabel-Offset"
+RETRY_DELAY_HEADER = "Mirabel-Retry-Delay-Ms"  # since the first attempt of this PUT began
 INTERIM_REPLIES_HEADER = "Mirabel-Interim-Replies"  # a PUT with it gets 102 while it waits
 LOAD_ERROR_LENGTH_MAX = 400
 _LOAD_ERROR_PATTERN = rf"\A[^\x00-\x1f\x7f-\x9f]{{1,{LOAD_ERROR_LENGTH_MAX}}}\Z"

@@ -27,6 +27,7 @@ from mirabel.wire.boxes import (
     DIGEST_HEADER,
     INTERIM_REPLIES_HEADER,
     OFFSET_HEADER,
+    RETRY_DELAY_HEADER,
     CountedLabels,
     Directive,
     ErrorReply,
@@ -57,6 +58,7 @@ SLOW_LINK_TIMEOUT_FACTOR = 4
 QUEUED_DOWNLOAD_TIMEOUT_FACTOR = 5
 # A replica needs this long to notice a cut connection and record what it has received.
 RESUME_DELAY_S = 0.02
+RETRY_DELAY_MIN_S = 0.5  # a shorter one is not worth its header
 # An upload returns this often to a replica that has a part of it, unless that part grows.
 RETURN_COUNT_MAX = 3
 # A replica shows received bytes up to 2 s late. A connection that has moved none for this multiple
@@ -435,6 +437,8 @@ class CoordinatorClient:
         if offset:
             headers[OFFSET_HEADER] = str(offset)
         connection = connection or UploadConnection()
+        if connection.retry_delay_s >= RETRY_DELAY_MIN_S:
+            headers[RETRY_DELAY_HEADER] = str(round(1000 * connection.retry_delay_s))
         try:
             async with self._request(
                 "PUT",
@@ -490,6 +494,7 @@ class CoordinatorClient:
             attempt.offset = 0
         while True:
             attempt.may_resume = True
+            attempt.connection.retry_delay_s = time.monotonic() - self.upload_start_time_s
             try:
                 return await self.put_update(
                     attempt.url, upload, attempt.offset, attempt.connection

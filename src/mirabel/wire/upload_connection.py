@@ -27,6 +27,7 @@ class UploadConnection:
         self._transport: asyncio.Transport | None = None
         self._user_timeout_ms = 0
         self.was_opened = False
+        self.retry_delay_s = 0.0  # from the upload's start to this connection's
 
     def attach_transport(self, transport: asyncio.Transport | None) -> None:
         self._transport, self.was_opened = transport, True

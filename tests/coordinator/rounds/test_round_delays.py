@@ -6,8 +6,14 @@ import math
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
-from mirabel.coordinator.rounds.closing_rule import ClosingRule, RoundProgress, UploadActivity
+from mirabel.coordinator.rounds.closing_rule import (
+    ClosingRule,
+    RoundProgress,
+    TransferEstimate,
+    UploadActivity,
+)
 from mirabel.coordinator.rounds.outages import OutageLog
 from mirabel.coordinator.rounds.roster import get_entry
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S
@@ -183,3 +189,56 @@ def test_round_waits_for_the_third_update_of_a_step(weight, other_count):
 
 def test_wait_for_the_third_update_of_a_step_has_a_bound():
     assert measure_close_delay_s(a=ScheduledUploads([-5] * 2), b=ScheduledUploads([100])) < 11
+
+
+class EstimatingNode(ScheduledNode):
+    """Its heartbeats have each upload's remaining time, and the `delay_s` of a failed attempt."""
+
+    def __init__(self, delay_s=0.0, **options):
+        super().__init__(**options)
+        self._delay_s = delay_s
+
+    def create_heartbeat(self, replica_id="a"):
+        heartbeat, times_s = (
+            super().create_heartbeat(replica_id),
+            self._schedules[replica_id].times_s,
+        )
+        transfers = {
+            box_id: TransferEstimate(times_s[int(box_id[1:])] - get_time_s(), self._delay_s)
+            for box_id in heartbeat.uploads.started_box_ids
+        }
+        return replace(heartbeat, uploads=replace(heartbeat.uploads, transfers=transfers))
+
+
+def test_round_with_three_slow_uploads_of_23_closes_within_5_s():
+    slow = ScheduledUploads([100] * 3)
+    assert measure_close_delay_s(EstimatingNode, a=ScheduledUploads([-5] * 20), b=slow) <= 5
+
+
+def test_round_waits_for_slow_uploads_that_will_end_within_10_s():
+    slow = ScheduledUploads([9, 100, 100])
+    assert measure_close_delay_s(EstimatingNode, a=ScheduledUploads([-5] * 20), b=slow) >= 9
+
+
+def measure_retry_delay_s(end_s, delay_s, failure_s=-30):
+    return measure_close_delay_s(
+        functools.partial(EstimatingNode, delay_s),
+        a=ScheduledUploads([-1] * 1000 + [end_s]),
+        b=ScheduledUploads(silence_s=(failure_s, math.inf)),
+    )
+
+
+def test_second_transfer_after_a_crash_counts_in_a_large_round():
+    assert measure_retry_delay_s(13, delay_s=15) >= 13
+
+
+@pytest.mark.parametrize(
+    ("end_s", "delay_s", "failure_s"),
+    [
+        pytest.param(13, 3, -3, id="its first transfer would have been late too"),
+        pytest.param(40, 1e9, -3, id="it would end after the bound"),
+        pytest.param(13, 15, math.inf, id="only its own link has failed"),
+    ],
+)
+def test_other_retries_leave_a_large_round_within_5_s(end_s, delay_s, failure_s):
+    assert measure_retry_delay_s(end_s, delay_s, failure_s) <= 5

@@ -34,6 +34,7 @@ from mirabel.wire.boxes import (
     DEFERRED_RECEIPT_HEADER,
     DIGEST_HEADER,
     OFFSET_HEADER,
+    RETRY_DELAY_HEADER,
     ModelPointer,
     Receipt,
     UploadStatus,
@@ -216,6 +217,8 @@ def _parse_claim(request: web.Request, bytes_max: int, identity: Identity) -> Up
         offset,
         size,
         identity.generation,
+        parse_parameter(RETRY_DELAY_HEADER, headers.get(RETRY_DELAY_HEADER, "0"), NonNegativeInt)
+        / 1000,
     )
     check_owner(identity, claim.box_id)
     return claim

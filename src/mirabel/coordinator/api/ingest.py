@@ -20,6 +20,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.api.peer_client import forward_from_file
 from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.api.transfer_progress import TransferProgress
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError, UploadEntry
 from mirabel.coordinator.protocol.records import Architecture
@@ -50,6 +51,7 @@ class UploadClaim(NamedTuple):
     offset: int
     size: int  # of the whole update
     generation: int  # of the box's credential
+    retry_delay_s: float = 0.0  # since the box's first attempt began
 
 
 class Ingest:
@@ -59,6 +61,7 @@ class Ingest:
         self._replica = replica
         self._aggregator = aggregator
         self.spool = spool
+        self._progress = TransferProgress(spool)
         self._port = port
         self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
         self._update_bytes_max = get_update_bytes_max(aggregator.get_model(None))
@@ -101,6 +104,7 @@ class Ingest:
         return UploadActivity(
             held_count=len(held_ids),
             started_box_ids=listed_ids,
+            transfers=self._progress.estimate_transfers(listed_ids),
             has_queue=has_queue,
             is_queue_listed=not self._port.has_backlog and self._request_counts.keys() <= named_ids,
             idle_s=0.0 if has_queue or self._processing_count else max(idle_s, 0.0),
@@ -204,7 +208,12 @@ class Ingest:
                 raise RequestError(416, "wrong_offset", message)
             try:
                 if offset < claim.size:
-                    with self._change_processing_count(-1):
+                    with (
+                        self._change_processing_count(-1),
+                        self._progress.track_transfer(
+                            file, offset, claim.size, claim.retry_delay_s
+                        ),
+                    ):
                         await self._port.save_body(request, file.path, offset, is_from_box=True)
             except OSError as error:
                 if not isinstance(error, ConnectionError | TimeoutError):

@@ -35,6 +35,8 @@ SLOW_UPLOAD_COUNT_MAX = 32
 # and in this time fewer than this many have arrived. A full shared link exceeds one of the two.
 SLOW_WAIT_S = 10.0
 FLOOD_ARRIVAL_COUNT_MIN = 10
+# They get only `MOVE_DURATION_S` if each still needs over this long.
+SLOW_REMAINING_MAX_S = SLOW_WAIT_S
 # Boxes that wait for a failed replica show no progress on any other. Within this time each has sent
 # a report or an upload, seen it time out, and connected again.
 FAILOVER_DURATION_S = 15.0
@@ -60,11 +62,17 @@ EARLY_DROPOUT_FRACTION_MAX = 0.1
 WEIGHT_RATIO_MAX = 50.0
 
 
+class TransferEstimate(Message, frozen=True, array_like=True):
+    remaining_s: float  # a lower bound, at its rate so far
+    delay_s: float = 0.0  # how much earlier it would end, had its first attempt not failed
+
+
 class UploadActivity(Message, frozen=True, kw_only=True):
     """One replica's uploads of the open round."""
 
     held_count: int = 0
     started_box_ids: tuple[str, ...] = ()  # not held yet; listed only near the round's end
+    transfers: dict[str, TransferEstimate] = {}  # noqa: RUF012 - of some of those boxes
     has_queue: bool = False  # uploads wait for the replicas, perhaps of boxes that it cannot name
     is_queue_listed: bool = False  # each of those is held, or is in `started_box_ids`
     idle_s: float = math.inf  # since any upload last made progress
@@ -140,6 +148,18 @@ def _can_complete_step(progress: RoundProgress, uploading_ids: Set[str]) -> bool
         held_counts[group] < PUBLIC_CONTRIBUTOR_COUNT_MIN <= held_counts[group] + count
         for group, count in uploading_counts.items()
     )
+
+
+def _list_estimates(progress: RoundProgress, box_ids: Set[str]) -> list[TransferEstimate]:
+    """Return each box's earliest estimate. One that has none may end at once."""
+    return [
+        min(
+            (item.transfers[box_id] for item in progress.activities if box_id in item.transfers),
+            key=lambda estimate: estimate.remaining_s,
+            default=TransferEstimate(0.0),
+        )
+        for box_id in box_ids
+    ]
 
 
 class ClosingRule:
@@ -245,6 +265,13 @@ class ClosingRule:
     ) -> bool:
         if waited_s < SLOW_WAIT_S and _can_complete_step(progress, uploading_ids):
             return False
+        estimates = _list_estimates(progress, uploading_ids)
+        # The failure has made such an upload late, and not its own link.
+        if has_failure and any(
+            waited_s + item.remaining_s < min(item.delay_s, FAILOVER_DURATION_S)
+            for item in estimates
+        ):
+            return False
         held_count = len(progress.held_box_ids)
 
         def count_arrivals(duration_s: float) -> int:
@@ -265,9 +292,12 @@ class ClosingRule:
             if waited_s < self._resend_end_s:
                 return False
             uploading_ids = missing_ids  # they may be moving after a further failure
+        remaining_s = min((item.remaining_s for item in estimates), default=0.0)
+        is_too_slow = remaining_s > SLOW_REMAINING_MAX_S and not has_failure
+        is_too_slow &= count_arrivals(self._grace_s) == 0
         return (waited_s >= self._few_end_s and not has_failure) or (
             len(uploading_ids) <= min(SLOW_UPLOAD_COUNT_MAX, held_count)
-            and waited_s >= self._counts[0][0] + SLOW_WAIT_S
+            and waited_s >= self._counts[0][0] + (MOVE_DURATION_S if is_too_slow else SLOW_WAIT_S)
             and count_arrivals(SLOW_WAIT_S) < FLOOD_ARRIVAL_COUNT_MIN
         )
 
