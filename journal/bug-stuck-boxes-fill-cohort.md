@@ -11,6 +11,7 @@ The same run then had 6.2 updates a round, 1.2 wasted invitations and no skipped
 
 **Rejected.** If such boxes claimed nothing, a fault on all of them would remove the threshold and invite the whole fleet.
 
-**Cost.** A box that has recovered waits four times as long for its invitation, and that update then weighs four times as much as another member's.
+**Cost.** A box that has recovered claims a quarter for up to eight more rounds, and an update of those rounds weighs four times as much as another member's.
+At first the misses never expired, so among 6,000 boxes it waited about 80 rounds instead of 20. A round that a command ended also counted as a miss, for every invited box. Both were found by reading (two models).
 
-**Test.** `test_boxes_that_cannot_upload_take_only_their_share_of_the_cohort`
+**Tests.** `test_boxes_that_cannot_upload_take_only_their_share_of_the_cohort`, `test_missed_invitations_expire_until_the_next_miss`, `test_round_that_a_command_ends_is_no_missed_invitation`

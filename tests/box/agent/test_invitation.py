@@ -122,3 +122,14 @@ def test_only_a_box_without_a_drift_uploads_early_for_the_gate(selector):
         machine._directive = replace(create_directive(120.0), guidance=guidance)
         stop_times_s.append(machine._plan_upload(machine._directive).stop_lead_s)
     assert np.subtract(stop_times_s, stop_times_s[0]).tolist() == pytest.approx([0, 7, 0])
+
+
+def test_missed_invitations_expire_until_the_next_miss():
+    draws = iter([0.0] * 2 + [0.99] * 9 + [0.0, 0.99])
+    invitation, guidance = Invitation(120.0, draws.__next__), create_guidance(20)
+    probabilities = []
+    for number in range(1, 14):
+        invitation.start_round(number)
+        invitation.review_candidacy(GROUP, True, guidance, 0.0)
+        probabilities.append(invitation.candidacy.probability)
+    assert probabilities == pytest.approx([0.05] * 2 + [0.0125] * 8 + [0.05] * 2 + [0.0125])

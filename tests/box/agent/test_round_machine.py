@@ -373,3 +373,16 @@ def test_one_missed_round_moves_only_the_next_upload():
     starts_s = [start_s for start_s, _ in intervals_s]
     assert starts_s[1] - 30 <= starts_s[3] < starts_s[1] - 5
     assert starts_s[4] > starts_s[1] - 0.5
+
+
+@pytest.mark.parametrize(("is_command", "expected_weight"), [(True, 1.0), (False, 0.25)])
+def test_round_that_a_command_ends_is_no_missed_invitation(is_command, expected_weight):
+    models = ModelPlanner([BASE], BASE, VariantSelector(3))
+    machine = RoundMachine(120.0, models, None, draw_fraction=lambda: 0.0)
+    machine.observe_labels((0,), 1, 0.0)
+    for number in range(1, 4):
+        directive = create_directive(120.0, number, version=number)
+        pointer = replace(directive.model, command_version=number * is_command)
+        guidance = replace(directive.guidance, cohort_thresholds={0: 20.0})
+        machine.accept_directive(replace(directive, model=pointer, guidance=guidance), number)
+    assert machine.invitation.candidacy.weight == expected_weight

@@ -20,6 +20,8 @@ _KEPT_WEIGHT_FRACTION = 0.1
 # A box of a sampled group that delivered nothing after this many invitations in succession would
 # displace others. Its labels then lose weight like an uninvited box's, and it claims only a part.
 _MISSED_COUNT_MAX, _MISSED_WEIGHT_FRACTION = 2, 0.25
+# After this many rounds with no invitation it claims the whole again, until its next miss.
+_MISSED_EXPIRY_ROUND_COUNT = 8
 # Labels that this many updates held in vain are retried only in rounds whose number is a multiple
 # of the interval, in which all such boxes meet. It is odd, since late labels take even rounds.
 _ATTEMPT_COUNT_MAX, _RETRY_INTERVAL = 8, 7
@@ -40,6 +42,7 @@ class Invitation:
         self._attempt_count = 0  # of updates with labels, since one counted or anything changed
         self._is_backing_off = False
         self._missed_count = 0  # of invitations, since the replicas last accepted an update
+        self._undrawn_count = 0  # of rounds in succession
         self._was_accepted = self._has_threshold = False  # in this round
         self._group: int | None = None
         self.candidacy: Candidacy | None = None
@@ -58,13 +61,16 @@ class Invitation:
         return self._has_threshold and self._missed_count >= _MISSED_COUNT_MAX
 
     def start_round(self, round_number: int, had_cohort: bool = True) -> None:
-        """`had_cohort` is false if the box's whole group skipped the previous round."""
+        """`had_cohort` is false if the previous round took no update from the box's whole group."""
         if had_cohort and self.candidacy is not None:
             self._missed_count += self.is_invited and not self._was_accepted
             if not self._is_drawn or self._is_unreliable:
                 self._has_waited = True
                 self._score *= _KEPT_WEIGHT_FRACTION
                 self._label_count *= _KEPT_WEIGHT_FRACTION
+            self._undrawn_count = 0 if self._is_drawn else self._undrawn_count + 1
+            if self._undrawn_count >= _MISSED_EXPIRY_ROUND_COUNT:
+                self._missed_count = min(self._missed_count, _MISSED_COUNT_MAX - 1)
         is_stalled = self._attempt_count >= _ATTEMPT_COUNT_MAX
         self._is_backing_off = is_stalled and round_number % _RETRY_INTERVAL > 0
         self._draw, self.candidacy, self._was_accepted = self._draw_fraction(), None, False

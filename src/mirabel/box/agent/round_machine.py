@@ -250,7 +250,10 @@ class RoundMachine:
         self._models.offer_pointer(directive.model)
         key = RoundKey(directive.round, directive.model.version)
         if key != self.key:
-            self.invitation.start_round(key.round, had_cohort=not self._skips_early_round())
+            known = self._directive
+            was_skipped = known and known.model.command_version != directive.model.command_version
+            had_cohort = not (was_skipped or self._skips_early_round())
+            self.invitation.start_round(key.round, had_cohort)
         if key != self.key and self._directive is not None:
             # A command may have ended the previous round at any time since the box last heard.
             self._start_time_s = min(self._end_time_s, self._heard_time_s)
