@@ -13,8 +13,9 @@ no box looked for a canary.
 the replica that runs the command knows of an older replica or gateway. The runbook now upgrades
 gateways before boxes.
 
-**Cost:** During an upgrade, a canary may need `--force` to replace a variant. A box of 0.5.0 still
-misses a high canary behind an older node that the replica had not heard from.
+**Cost:** During an upgrade, a canary may need `--force` to replace a variant. So may one beside a
+replica that has not answered since this one started: that counts as older, and a silent one keeps its
+last release. A gateway reports to every replica that it reaches, and is known by that.
 
 **Test:** `test_canary_among_the_further_variants_is_served_and_withdrawn`,
 `test_canary_takes_no_high_number_beside_an_older_gateway` and its counterpart for a replica.

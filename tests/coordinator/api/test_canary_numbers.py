@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.api.change_checks import _has_old_gateway
+from mirabel.coordinator.api.peer_client import PeerState
 from mirabel.coordinator.fleet.gateways import GatewayTable
 from mirabel.coordinator.protocol.publishing import VariantUsage, add_canary
 from mirabel.coordinator.protocol.versions import VersionReader
@@ -14,7 +15,7 @@ from mirabel.learning.exchange.variants import Variant, VariantTable
 from mirabel.learning.model.model_files import DETECTION_FORMAT
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
-from mirabel.wire.operator import GatewayStatus, ReplicaStatus
+from mirabel.wire.operator import GatewayStatus
 from tests.coordinator.api.test_publishing import run_command, write_model
 
 
@@ -93,10 +94,12 @@ async def test_canary_takes_no_high_number_beside_an_older_gateway(
     assert (await run_command(replica, *arguments))["variant"] == expected
 
 
-@pytest.mark.parametrize(("release", "expected"), [("0.5.0", True), ("0.6.1", False)])
-def test_canary_takes_no_high_number_beside_an_older_replica(release, expected):
-    status = ReplicaStatus(id="coordinator-1", ready=True, software_version=release)
-    states = {"coordinator-1": Mock(heartbeat=Mock(status=status)), "down": Mock(heartbeat=None)}
+@pytest.mark.parametrize(("release", "expected"), [("0.5.0", True), (None, True), ("0.6.1", False)])
+def test_canary_takes_no_high_number_beside_an_older_or_unknown_replica(release, expected):
+    states = {
+        "coordinator-1": PeerState("url", software_version=release),
+        "down": PeerState("url", software_version="0.6.1"),
+    }
     node = Mock(peers=Mock(states=states), gateways=Mock(list_statuses=tuple))
     assert _has_old_gateway(node) == expected
 

@@ -82,8 +82,9 @@ def measure_usage(node: Node) -> VariantUsage:
 
 def _has_old_gateway(node: Node) -> bool:
     """A gateway of 0.5.0, which such a replica also runs, hides a high canary from its boxes."""
-    heartbeats = (state.heartbeat for state in node.peers.states.values())
-    versions = [item.status.software_version for item in heartbeats if item]
+    versions = [state.software_version for state in node.peers.states.values()]
+    if None in versions:  # that replica has not answered since this one started
+        return True
     versions += (x.software_version for x in node.gateways.list_statuses() if x.state != "revoked")
     return any(map(is_old_release, versions))
 

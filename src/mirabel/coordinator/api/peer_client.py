@@ -97,6 +97,7 @@ class PeerState:
     url: str
     heartbeat: Heartbeat | None = None  # its last reply, or `None` if a later exchange failed
     is_same_cluster: bool = False  # as of its last reply
+    software_version: str | None = None  # likewise
     call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
     sent_uploads: deque[tuple[int, str]] = field(default_factory=lambda: deque(maxlen=1024))
 
@@ -187,6 +188,7 @@ class PeerClient:
                 state.is_same_cluster = False
                 await self._verify_cluster(replica_id, reply.cluster_id)
             state.heartbeat, state.is_same_cluster = reply, True
+            state.software_version = reply.status.software_version
         except (UnavailableError, AuthorizationError, TimeoutError) as error:
             # A peer that is only slow may still answer calls. Otherwise its process may be gone.
             state.is_same_cluster &= isinstance(error, TimeoutError)
