@@ -8,6 +8,6 @@
 [directives said whether the round is early](bug-box-guesses-from-directives.md).
 
 **Fix.** A replica forgets the early round when it sees the frozen head, and takes it from a peer only if both have the same head. A resumed round is early if the leader shortens it again.
-A replica of 0.5.0, or one that was cut off from the freeze to the resume, can still mark that one round as early.
+A replica that missed the freeze knows a resume by a new head of the same round with a whole period. An older peer still calls the resumed round early, so that is believed only once its end has moved.
 
-**Test.** `test_resumed_round_is_early_only_if_it_is_shortened_again`.
+**Tests.** `tests/coordinator/test_early_rounds.py`.

@@ -22,9 +22,9 @@ class ShorteningNode(Node):
         self.guidance.limit_remaining_s = lambda remaining_s: min(remaining_s, limit_s)
         self._shorten_round()
 
-    def receive_heartbeat(self, sequence, is_frozen=False, early_round=0):
+    def receive_heartbeat(self, sequence, is_frozen=False, early_round=0, remaining_s=PERIOD_S):
         head = SimpleNamespace(sequence=sequence, round=ROUND, frozen=is_frozen)
-        fields = {"head": head, "remaining_s": PERIOD_S, "early_round": early_round}
+        fields = {"head": head, "remaining_s": remaining_s, "early_round": early_round}
         self.observe_heartbeat(Mock(batches=(), forwarded_batches=(), **fields))
 
 
@@ -45,3 +45,19 @@ async def test_replica_learns_from_a_peer_that_the_round_is_early():
     node = ShorteningNode()
     node.receive_heartbeat(1, early_round=ROUND)
     assert node.is_round_early
+
+
+async def test_resumed_round_is_not_early_beside_a_replica_of_0_5_0():
+    node = ShorteningNode()
+    for sequence, is_frozen in ((1, False), (2, True), (3, False)):
+        node.receive_heartbeat(sequence, is_frozen, early_round=ROUND)  # as that release sends it
+    assert not node.is_round_early
+    node.receive_heartbeat(3, early_round=ROUND, remaining_s=10.0)
+    assert node.is_round_early
+
+
+async def test_resumed_round_is_not_early_on_a_replica_that_missed_the_freeze():
+    node = ShorteningNode()
+    node.receive_heartbeat(1, early_round=ROUND, remaining_s=10.0)
+    node.receive_heartbeat(3)
+    assert not node.is_round_early

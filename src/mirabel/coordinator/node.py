@@ -63,6 +63,8 @@ BURST_UPDATE_COUNT_MAX = 1000  # a successor sums this many small updates in abo
 
 
 class Node:
+    _seen_round = _resumed_round = 0  # of the previous head, and the last one that was frozen
+
     def __init__(self, config: CoordinatorConfig) -> None:
         self.config = config
         self.secret = read_secret(config.secret_file)
@@ -340,7 +342,7 @@ class Node:
         if heartbeat.head is not None:
             self.replica.view.observe_head(heartbeat.head, heartbeat.remaining_s)
             head = self.replica.view.get_head()
-            if heartbeat.head.sequence == head.sequence and not head.frozen:
+            if heartbeat.head.sequence == head.sequence and self._may_be_early():
                 self._early_round = max(self._early_round, heartbeat.early_round)
         if heartbeat.guidance is not None and self.leader_id != self.config.id:
             self.guidance.guidance = heartbeat.guidance
@@ -455,11 +457,22 @@ class Node:
                 self._shorten_round()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
+    def _may_be_early(self) -> bool:
+        """An older peer still calls a resumed round early, so that one must show a shorter end."""
+        view, period_s = self.replica.view, self.config.fleet.round_period_s
+        head, duration_s = view.get_head(), view.get_age_s() + view.get_remaining_s()
+        is_short = duration_s < EARLY_ROUND_FRACTION * period_s
+        return not head.frozen and (head.round != self._resumed_round or is_short)
+
     def _continue_early_rounds(self) -> None:
         """Otherwise every box would first be told of a whole round, and would start to train."""
-        head = self.replica.view.get_head()
-        if head.frozen:  # a resume gives the round a whole period
-            self._early_round, self._shortening = 0, (0, 0.0)
+        view, period_s = self.replica.view, self.config.fleet.round_period_s
+        head = view.get_head()
+        # A resume gives the round a whole period, and this replica may have missed the freeze.
+        is_whole = head.frozen or view.get_remaining_s() > EARLY_ROUND_FRACTION * period_s
+        is_resumed, self._seen_round = is_whole and head.round == self._seen_round, head.round
+        if head.frozen or is_resumed:
+            self._early_round, self._shortening, self._resumed_round = 0, (0, 0.0), head.round
         elif self.guidance.has_early_commits and 0 < self._early_round == head.round - 1:
             self._shorten_round()
 
@@ -559,5 +572,6 @@ class Node:
             list_absences=self._list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
             get_flood_closer=self._get_flood_closer,
+            is_round_early=lambda: self.is_round_early,
         )
         return Replica(settings, environment)
