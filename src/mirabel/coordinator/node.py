@@ -460,9 +460,10 @@ class Node:
     def _may_be_early(self) -> bool:
         """An older peer still calls a resumed round early, so that one must show a shorter end."""
         view, period_s = self.replica.view, self.config.fleet.round_period_s
-        head, duration_s = view.get_head(), view.get_age_s() + view.get_remaining_s()
-        is_short = duration_s < EARLY_ROUND_FRACTION * period_s
-        return not head.frozen and (head.round != self._resumed_round or is_short)
+        if (head := view.get_head()).frozen:
+            return False
+        is_short = view.get_age_s() + view.get_remaining_s() < EARLY_ROUND_FRACTION * period_s
+        return head.round != self._resumed_round or is_short
 
     def _continue_early_rounds(self) -> None:
         """Otherwise every box would first be told of a whole round, and would start to train."""
