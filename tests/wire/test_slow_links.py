@@ -102,7 +102,7 @@ def test_stalled_upload_reconnects_within_10_s_after_one_slow_reply(monkeypatch)
 
 
 async def test_upload_that_gets_408_discards_its_unsent_bytes():
-    session, connection = MagicMock(retry_delay_s=0.0), Mock()
+    session, connection = MagicMock(), Mock(retry_delay_s=0.0)
     session.request().__aenter__.return_value = MagicMock(status=408)
     with pytest.raises(UnavailableError, match="HTTP 408"):
         await CoordinatorClient(session, "a", "credential").put_update("a", UPLOAD, 0, connection)
