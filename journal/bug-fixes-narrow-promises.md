@@ -7,7 +7,6 @@
 | 0.3.0 promised | Now | The bug that this fixed |
 | --- | --- | --- |
 | Stored frames obey `expiry_s` | Frames that are overdue at a boot stay for a sixteenth of `expiry_s`. If they are over 90 days overdue, or have no valid time, they expire with the next later frames | [A wrong clock expired frames](stored-frames.md) |
-| After a restart of every replica, the open round ends when it would have | If every machine rebooted, it ends up to a period later | [A wrong clock shortened the round](bug-wrong-clock-after-full-restart.md) |
 | A round that is open 30 s after its end is reported | With an upload in flight, after 70 s | [A backlog missed its round](bug-backlog-outlasts-grace.md) |
 | A replica serves the fleet's figures with no quorum | Where they need a credential, only for 5 s | [It accepted revoked credentials](bug-revoked-credential-without-quorum.md) |
 | A slow disk only delays labels | After 2 s with no progress they get 504, and the client must post them again. Since 0.5.0 that takes 30 s, unless connections are scarce | [An accepted label was not on the disk](bug-accepted-label-not-on-disk.md) |

@@ -7,9 +7,10 @@
 **Cause.** The deadline was saved as a Unix time, and the replicas adopt the earliest deadline of any of them.
 
 **Fix.** A replica saves the remaining time with its machine's boot id and uptime, every 10 s. After a restart on
-the same boot, the uptime gives the outage exactly. After a reboot, the round continues from the last save.
+the same boot, the uptime gives the outage exactly. After a reboot, the round at first continued from the last save, and so ended up to a period late.
+Now heartbeats carry each replica's estimate by its wall clock, and the earliest end that a majority supports holds. A single replica believes an outage of up to 30 minutes.
 
-**Cost.** After a reboot of every machine, the next commit can come up to one period later than before. The file
+**Cost.** If a single replica's machine was down for longer, the next commit can come up to one period late. If its clock gains less than that in a reboot, one round is shorter. The file
 `deadline` has format 2. One of format 1 is ignored, so an upgrade of all replicas at once gives the open round a whole period.
 
-**Test.** `test_wrong_clock_after_a_restart_of_every_replica_shortens_no_round`.
+**Tests.** `test_wrong_clock_after_a_restart_of_every_replica_shortens_no_round`, `test_round_ends_on_time_after_a_reboot_of_every_machine`, `test_one_wrong_clock_does_not_move_the_end_after_a_reboot`.

@@ -99,3 +99,47 @@ async def test_outage_of_unknown_length_does_not_shorten_the_round(tmp_path, fie
         await wait_until_async(lambda: path.read_text() != saved)
         status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
         assert expected_s - 60 < status.fleet.remaining_s <= expected_s
+
+
+async def test_round_ends_on_time_after_a_reboot_of_every_machine(tmp_path, monkeypatch):
+    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+        path = replica.config.data_dir / "deadline"
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await wait_until_async(lambda: path.exists() and b'"sequence":2' in path.read_bytes())
+        await replica.stop()
+        saved = json.dumps(json.loads(path.read_text()) | {"boot_id": "earlier"})
+        path.write_text(saved)
+        monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 700)
+        await replica.start()
+        await wait_until_async(lambda: path.read_text() != saved)
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        assert status.fleet.remaining_s <= 300
+
+
+async def reboot_replicas(replicas, outages_s):
+    """Return each one's remaining time. Its clock shows its element of `outages_s`."""
+    paths = [replica.config.data_dir / "deadline" for replica in replicas]
+    await asyncio.to_thread(replicas[0].operator.resume_fleet)
+    await wait_until_async(
+        lambda: all(path.exists() and b'"sequence":2' in path.read_bytes() for path in paths)
+    )
+    await asyncio.gather(*(replica.stop() for replica in replicas))
+    for path, outage_s in zip(paths, outages_s, strict=True):
+        fields = {"boot_id": "earlier", "unix_time_s": time.time() - outage_s}
+        path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+    await asyncio.gather(*(replica.start() for replica in replicas))
+    await wait_until_async(lambda: all("earlier" not in path.read_text() for path in paths))
+    operator = replicas[0].operator
+    statuses = [await asyncio.to_thread(operator.get_replica_status, x) for x in replicas[0].urls]
+    return [status.fleet.remaining_s for status in statuses]
+
+
+async def test_single_replica_takes_a_long_outage_for_a_wrong_clock(tmp_path):
+    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+        assert (await reboot_replicas([replica], [3600]))[0] > 900
+
+
+@pytest.mark.cluster
+async def test_one_wrong_clock_does_not_move_the_end_after_a_reboot(tmp_path):
+    async with run_embedded_replicas(tmp_path, 3, round_period_s=1000.0) as replicas:
+        assert all(200 < x <= 300 for x in await reboot_replicas(replicas, [3600, 700, 700]))

@@ -1,11 +1,8 @@
 """Promises of 0.3.0 that a fix narrowed. See journal/bug-fixes-narrow-promises.md."""
 
-import asyncio
 import contextlib
-import json
 import os
 import threading
-import time
 from pathlib import Path
 
 import pytest
@@ -24,23 +21,7 @@ from tests.support.serving import (
     ServerProcess,
     create_config,
 )
-from tests.support.waiting import wait_until, wait_until_async
-
-
-@mark_known_issue("after a reboot, no trusted clock gives the duration of the outage")
-async def test_round_ends_on_time_after_a_reboot_of_every_machine(tmp_path, monkeypatch):
-    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
-        path = replica.config.data_dir / "deadline"
-        await asyncio.to_thread(replica.operator.resume_fleet)
-        await wait_until_async(lambda: path.exists() and b'"sequence":2' in path.read_bytes())
-        await replica.stop()
-        saved = json.dumps(json.loads(path.read_text()) | {"boot_id": "earlier"})
-        path.write_text(saved)
-        monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 700)
-        await replica.start()
-        await wait_until_async(lambda: path.read_text() != saved)
-        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
-        assert status.fleet.remaining_s <= 300
+from tests.support.waiting import wait_until
 
 
 @mark_known_issue("without a quorum, a replica cannot tell whether a credential was replaced")

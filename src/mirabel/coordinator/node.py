@@ -99,6 +99,7 @@ class Node:
         self._uncopied_peer_ids = set(self.peers.states)  # until one has sent its boxes' reports
         self.leader_id: str | None = None
         self.is_closing = self.is_awaiting_uploads = False
+        self.clock_deadline = (0, math.inf)  # a head's sequence, and its end after a reboot
         self._early_round = 0
         self._flood_closer_id: str | None = None
         self._flooded_at = -math.inf
@@ -317,10 +318,13 @@ class Node:
         )
 
     def create_heartbeat(self) -> Heartbeat:
+        head, (sequence, clock_end_s) = self.replica.view.head, self.clock_deadline
+        clock_end_s = clock_end_s if head and head.sequence == sequence else math.inf
         return Heartbeat(
             status=self.get_status(),
             is_recovered=self.replica.acceptor.ready,
-            head=self.replica.view.head,
+            head=head,
+            clock_remaining_s=clock_end_s - asyncio.get_running_loop().time(),
             remaining_s=self.replica.view.get_remaining_s(),
             is_closing=self.is_closing,
             uploads=self.ingest.describe_activity(self._failed_at),

@@ -1,5 +1,7 @@
 """The soft state that every pair of replicas exchanges several times a second."""
 
+import math
+
 from mirabel.common.structs import Message
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.rounds.closing_rule import UploadActivity
@@ -12,6 +14,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     is_recovered: bool
     head: Head | None
     remaining_s: float
+    clock_remaining_s: float = math.inf  # by its wall clock, if it has rebooted since `head`
     is_closing: bool
     uploads: UploadActivity
     is_awaiting_uploads: bool = False  # it will close the round, by the closing rule
