@@ -1,6 +1,10 @@
 """A real server whose batches run on several threads."""
 
 import contextlib
+import os
+import socket
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +14,7 @@ import psutil
 import pytest
 from torch import nn
 
-from mirabel.box.serving import workers
+from mirabel.box.serving import decoders, workers
 from mirabel.box.serving.models import ModelLoader
 from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.spec import ModelSpec
@@ -122,11 +126,28 @@ def test_decoders_that_die_are_replaced(server):
         server.send_request(encode_base64_request([encode_image("JPEG")]))
     wait_until(lambda: count_new_decoders() >= WORKER_COUNT)
     first = min(process.children(), key=psutil.Process.create_time)
-    wait_until(lambda: first.status() == psutil.STATUS_SLEEPING)
+    wait_until(lambda: first.status() == psutil.STATUS_SLEEPING and first.num_threads() == 1)
     switch_count = first.num_ctx_switches().voluntary
     for _ in range(WORKER_COUNT):
         assert server.send_request(encode_base64_request([encode_image("JPEG")])).status == 200
     assert first.num_ctx_switches().voluntary > switch_count
+
+
+def test_replacement_decoder_imports_at_a_lower_priority_than_it_decodes(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "def report_import(event, arguments):\n"
+        "    if event == 'import' and arguments[0] == 'numpy':\n"
+        "        print(os.nice(0) - os.getpriority(os.PRIO_PROCESS, os.getpid()))\n"
+        "sys.addaudithook(report_import)\n"
+    )
+    near, far = socket.socketpair()
+    near.close()
+    with far:
+        arguments = [sys.executable, "-m", decoders._MAIN_MODULE, str(os.getpid())]
+        environment = {**os.environ, "PYTHONPATH": str(tmp_path)}
+        output = subprocess.check_output(arguments, stdin=far, env=environment)
+    assert int(output.split()[0]) == min(10, 19 - os.nice(0))
 
 
 def test_stopped_decoder_does_not_hold_a_batch(server):

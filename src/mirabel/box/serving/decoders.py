@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 # A decoder has the first time, and this multiple of the prediction. Then it is replaced.
 _TIMEOUT_MIN_S, _TIMEOUT_FACTOR = 0.05, 4
+_MAIN_MODULE = "mirabel.box.serving.decoder_main"
 _START_TIMEOUT_S = 60.0
 _START_INTERVAL_S, _START_INTERVAL_MAX_S = 0.1, 60.0  # it doubles with each failure to start
 _TIMEVAL = struct.Struct("ll")
@@ -99,7 +100,7 @@ def _start_decoder() -> _Decoder | None:
     try:
         near, far = socket.socketpair()
         with far:
-            arguments = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
+            arguments = [sys.executable, "-P", "-m", _MAIN_MODULE, str(os.getpid())]
             environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
             actions = [(os.POSIX_SPAWN_DUP2, far.fileno(), 0)]
             pid = os.posix_spawn(sys.executable, arguments, environment, file_actions=actions)
@@ -161,7 +162,7 @@ def _receive_bytes(connection: socket.socket, byte_count: int) -> bytes:
     return content
 
 
-if __name__ == "__main__":
-    exit_with_parent(int(sys.argv[1]))
+def run_replacement(server_pid: int) -> None:
+    exit_with_parent(server_pid)
     keep_freed_memory()
     _serve_requests(socket.socket(fileno=0))
