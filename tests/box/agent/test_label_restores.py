@@ -148,3 +148,27 @@ def test_random_swaps_of_disks_use_up_no_label_that_has_not_counted(tmp_path, se
 
     generator = random.Random(seed)
     assert not run_faulty_box(tmp_path, run_history, seed).repeated
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("verdict", ["rejected", "absent"])
+def test_restore_just_after_an_upgrade_rewinds_the_labels(tmp_path, verdict, is_restore):
+    """An earlier release kept no history, and its last update did not count."""
+
+    async def run_history(box):
+        backup, coordinators = take_backup(box), box.coordinators
+        await count_labels(box)
+        await box.post_labels(5)
+        await box.run_round(verdict)
+        await box.stop()
+        (box.config.data_dir / "update_history").unlink()
+        if is_restore:
+            undone = dict.fromkeys(coordinators.verdicts, UploadStatus("absent", reason="restore"))
+            restore_backup(box, (undone, backup[1]))
+        else:
+            coordinators.replace_model(MODEL)
+        await box.boot()
+
+    judge = run_faulty_box(tmp_path, run_history)
+    assert (len(judge.counted), judge.repeated) == (17, set())
+    assert ("label_use_unknown" in judge.events) == is_restore

@@ -64,8 +64,7 @@ class LabelUseChecker:
 
     def accept_verdict(self, upload: Upload, previous: UsedLabels) -> None:
         """Call this after the machine has accepted it. `previous` were its used labels before."""
-        if (used := self._machine.used_labels) != previous:
-            self._history.add_update(upload, _count_labels(upload), previous, used)
+        self._history.add_update(upload, _count_labels(upload), previous, self._machine.used_labels)
         self._start_check()
 
     def prepare_update(self, payload: Bytes, labels: LabelOutcomes) -> Bytes:
@@ -110,7 +109,9 @@ class LabelUseChecker:
             while counted_count < undone_index:
                 upload = Upload(entries[index].round, self._context.config.id, 0, "", b"")
                 # With no verdict, as from a pruned manifest, the box's own record stands.
-                if (await self._fetch_verdict(upload)).state == "absent":
+                status = await self._fetch_verdict(upload)
+                # An update that was absent before has a reason only if its round was undone.
+                if status.state == "absent" and (entries[index].has_counted or status.reason):
                     undone_index = index
                 else:
                     counted_count = index + 1

@@ -34,6 +34,7 @@ class HistoryEntry(msgspec.Struct, frozen=True, array_like=True):
     label_total: int  # of this update and those that it followed
     timeline: int = 0  # the number of restores that had undone updates before it
     is_exact: bool = True  # otherwise `used` lacks labels that have counted
+    has_counted: bool = True  # otherwise it stands for earlier updates, of which no record exists
 
 
 class _History(msgspec.Struct, frozen=True):
@@ -65,16 +66,22 @@ class UpdateHistory:
     def add_update(
         self, upload: Upload, label_count: int, previous: UsedLabels, used: UsedLabels
     ) -> None:
-        """Record that `upload` has counted. A repeat changes nothing."""
+        """Record the verdict on `upload`, which has made `previous` into `used`.
+
+        A repeat changes nothing.
+        """
         history = self._history
+        if used == previous and (history.entries or used == UsedLabels()):
+            return
         if not history.entries:
             origin = HistoryEntry(0, UsedLabels(), 0, is_exact=previous == UsedLabels())
             history = replace(history, entries=(origin,))
-        if used == previous or upload.round <= history.entries[-1].round:
+        if upload.round <= history.entries[-1].round:
             return
-        total = _find_entry(history, history.current_round).label_total + label_count
+        has_counted = used != previous
+        total = _find_entry(history, history.current_round).label_total + label_count * has_counted
         used = UsedLabels(used.position, used.exceptions, gaps=used.gaps)
-        entry = HistoryEntry(upload.round, used, total, history.timeline)
+        entry = HistoryEntry(upload.round, used, total, history.timeline, has_counted=has_counted)
         self._history = replace(
             history,
             entries=_limit_entries([*history.entries, entry]),
