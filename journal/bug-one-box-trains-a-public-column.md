@@ -13,3 +13,6 @@ Zeroing it is not enough: a softmax's gradients add up to zero over the classes,
 
 **Cost.** One byte for each class in a summary. A class that under three boxes label trains the public backbone, but not its column. A summary from an earlier release counts for every column of its heads.
 On photographs, [the error after one round](short-third-update.md) rose by at most 0.9 point.
+
+`mirabel simulate two_drifts --boxes 12` had 1.6, 1.0, -0.2 and 0.4 points more bad answers on seeds 1 to 4. Its drifts train private variants, to which the rule does not apply, but which are refitted to the stable model.
+The earlier rule with 2% longer steps of the stable model moved the same runs by 0.1, 0.5, -1.3 and 0.9. So four seeds neither show nor exclude a cost of 0.7 point.
