@@ -165,3 +165,26 @@ async def test_relay_stops_reading_a_body_before_its_handler_returns():
         error = await outcome
         writer.close()
     assert isinstance(error, TimeoutError)
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+async def test_upload_at_a_paused_replica_ends_only_if_another_answers(monkeypatch, has_successor):
+    async def answer_late(request):
+        await request.read()
+        link.fail_over()
+        if has_successor:
+            await link.fetch_view(None)
+        await asyncio.sleep(30 if has_successor else 0.6)
+        return web.Response(status=202)
+
+    async def send_view(_):
+        return web.Response(body=b"")
+
+    monkeypatch.setattr(upstream, "PAUSE_DURATION_MAX_S", 0.1)
+    monkeypatch.setattr(
+        upstream.msgspec.msgpack, "decode", lambda *_, **__: Mock(waiting_reason="")
+    )
+    async with connect_replicas(answer_late, send_view) as link:
+        with pytest.raises(ConnectionError) if has_successor else contextlib.nullcontext():
+            async with asyncio.timeout(10), link.send_request("PUT", "/", {}, CONTENT) as reply:
+                assert reply.status == 202

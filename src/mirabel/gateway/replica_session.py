@@ -9,12 +9,14 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 import aiohttp
+from aiohttp import hdrs
 from aiohttp.client_proto import ResponseHandler
 from aiohttp.connector import Connection
 
 from mirabel.coordinator.transport.transfers import create_session
 
 PROGRESS_CHECK_INTERVAL_S = 0.1
+SUCCESSOR_TIMEOUT_S = 30.0
 # tcpi_unacked, tcpi_last_data_recv and tcpi_last_ack_recv (in ms), and tcpi_bytes_received
 _TCP_INFO = struct.Struct("24xI24xII68xQ")
 
@@ -23,12 +25,15 @@ class ReplicaSession:
     def __init__(self, url: str, connector: aiohttp.BaseConnector) -> None:
         self.url = url
         self._protocols = protocols = weakref.WeakSet[ResponseHandler]()
+        self._upload_protocols = upload_protocols = weakref.WeakSet[ResponseHandler]()
         self._head_timeouts: set[asyncio.Timeout] = set()  # of the requests that await a reply
 
         class TrackedRequest(aiohttp.ClientRequest):
             async def send(self, conn: Connection) -> aiohttp.ClientResponse:
                 if conn.protocol is not None:
                     protocols.add(conn.protocol)
+                    if self.method == hdrs.METH_PUT:
+                        upload_protocols.add(conn.protocol)
                 return await super().send(conn)
 
         is_remote = isinstance(connector, aiohttp.TCPConnector)
@@ -50,9 +55,20 @@ class ReplicaSession:
         await asyncio.sleep(0)  # for `connection_lost`
         await self._session.close()
 
-    async def close_when_silent(self, silence_s: float) -> None:
-        """Let the requests in progress continue until no connection has moved for `silence_s`."""
+    async def close_when_silent(self, silence_s: float, has_successor: asyncio.Event) -> None:
+        """Let the requests in progress continue until no connection has moved for `silence_s`.
+
+        Until `has_successor` is set, no replica could take an upload again. If that takes long, the
+        cause may be shared, so this replica then gets as long again, up to `silence_s`.
+        """
+        loop = asyncio.get_running_loop()
+        start_s = loop.time()
         try:
+            if self._head_timeouts and any(item.is_connected() for item in self._upload_protocols):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(SUCCESSOR_TIMEOUT_S):
+                        await has_successor.wait()
+                        await asyncio.sleep(min(loop.time() - start_s, silence_s))
             while any(_is_moving(protocol, silence_s) for protocol in self._protocols):
                 await asyncio.sleep(PROGRESS_CHECK_INTERVAL_S)
         finally:

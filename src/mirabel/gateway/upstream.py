@@ -52,6 +52,7 @@ class ReplicaLink:
         self._create_connector = create_connector
         self._session = ReplicaSession(self._urls[0], create_connector())
         self._closings: dict[asyncio.Task[None], ReplicaSession] = {}
+        self._has_next_view = asyncio.Event()  # set by the next view from a ready replica
         self._call_timeouts: set[asyncio.Timeout] = set()  # of the gateway's own requests
         self._last_errors: dict[str, str] = {}  # by URL, so that each is logged once
         # By path: the digest of a file whose fetch was cut, its first bytes, and their expiry.
@@ -99,7 +100,10 @@ class ReplicaLink:
 
     async def fetch_view(self, request: ViewRequest) -> FleetView:
         body = await self._call_replica("POST", VIEW_PATH, msgspec.msgpack.encode(request))
-        return msgspec.msgpack.decode(body, type=FleetView)
+        view = msgspec.msgpack.decode(body, type=FleetView)
+        if not view.waiting_reason:
+            self._has_next_view.set()
+        return view
 
     async def submit_reports(self, batch: bytes) -> None:
         await self._call_replica("POST", REPORTS_PATH, batch)
@@ -152,7 +156,9 @@ class ReplicaLink:
 
     def _replace_session(self, session: ReplicaSession, silence_s: float) -> None:
         previous, self._session = self._session, session
-        closing = asyncio.create_task(previous.close_when_silent(silence_s))
+        if self._has_next_view.is_set():
+            self._has_next_view = asyncio.Event()
+        closing = asyncio.create_task(previous.close_when_silent(silence_s, self._has_next_view))
         self._closings[closing] = previous
         closing.add_done_callback(self._closings.pop)
 
