@@ -31,6 +31,27 @@ def test_dead_camera_is_still_absent_after_a_reboot(tmp_path):
     assert states[1] == states[0]
 
 
+@pytest.mark.parametrize(("tick_count", "expected"), [(1, {}), (9, {}), (10, {0: "absent"})])
+def test_route_is_missed_only_if_it_was_in_regular_use(tmp_path, tick_count, expected):
+    async def record_states(virtual_box):
+        for _ in range(2):
+            await run_round(virtual_box)
+        report = main.Reporter.call_args.args[1](virtual_box.state.read_demand(1))
+        states.append({item.id: item.state for item in report.drift.cameras})
+
+    async def send_requests(virtual_box):
+        virtual_box.clock[0] += 1
+        virtual_box.state.cameras.record_request("", (0,), time.monotonic())
+        await virtual_box.run_processes()
+
+    states = []
+    with create_box(tmp_path, 0, 1 << 20) as virtual_box:
+        # One request after the reboot must not end the report of a dead camera.
+        phases = (record_states, type(virtual_box).boot, record_states, send_requests)
+        run_phases(virtual_box, *[send_requests] * tick_count, *phases, record_states)
+    assert states == [{"front": "ok"} | expected] * 3
+
+
 def load_history(directory, absences):
     (directory / "cameras.json").write_text(json.dumps(list(absences.items())))
     return CameraHistory(directory, lambda: True)

@@ -176,8 +176,17 @@ async def test_refusal_of_a_withdrawal_ends_with_the_next_canary(fleet, client, 
 @pytest.mark.parametrize("state", ["frozen", "corrupt", "absent", "ok"])
 async def test_page_counts_a_box_with_a_faulty_camera_as_in_trouble(fleet, client, browser, state):
     fleet.send_status()
-    report_camera(fleet, state)
+    cameras = (CameraStatus("front", "ok", 0), CameraStatus("door", state, 0))
+    fleet.send_report("box-0", 10, refused=(0, 0), fields={"drift": DriftStatus(cameras=cameras)})
     assert f"{int(state != 'ok')} in trouble" in await read_element(client, browser, "tiles")
+
+
+@pytest.mark.parametrize("state", ["frozen", "blank", "corrupt", "absent"])
+def test_box_whose_cameras_are_all_absent_is_idle_and_only_a_warning(fleet, state):
+    fleet.send_status()
+    report_camera(fleet, state)
+    assert summarize_box(fleet).state == ("serving" if state == "absent" else "camera_fault")
+    assert f"cameras are {state}: box-0/front" in fleet.monitor.list_warnings()
 
 
 def test_status_and_the_page_count_the_same_states_as_trouble(capsys):

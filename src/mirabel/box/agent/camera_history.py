@@ -41,6 +41,7 @@ class CameraHistory:
         except (OSError, ValueError) as error:
             logger.warning("camera_file_unreadable", extra={"error": str(error)})
         self._current = self._saved = dict(self._missing)
+        self.saved_ids = tuple(self._missing)  # by earlier boots
         self._started_s = math.inf  # when the box first served
         self._next_write_s = -math.inf
         self.absent_ids: list[CameraId] = []  # of the missing ones

@@ -7,9 +7,12 @@ from mirabel.box.agent.camera_history import FORGETTING_TIMEOUT_S, Absences, Cam
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.variants.camera_monitor import TICK_FRAME_COUNT_MAX
 from mirabel.learning.variants.selection import SWITCH_REASONS, VariantSelector
-from mirabel.wire.boxes import CameraState, CameraStatus, DriftStatus
+from mirabel.wire.boxes import CameraId, CameraState, CameraStatus, DriftStatus
 
 logger = logging.getLogger(__name__)
+
+# A route counts as a camera that can be `absent` once this many ticks have seen requests to it.
+_ROUTE_TICK_COUNT_MIN = 10
 
 
 class DriftRecorder:
@@ -22,6 +25,8 @@ class DriftRecorder:
         self._alarm_times_s: dict[int, float] = {}  # by task: when its alarm began
         self._switch_reason: str | None = None
         self._camera_states: dict[int, CameraState] = {}
+        # By route: the time of its last request, and the ticks that it lacks to count as a camera.
+        self._routes: dict[CameraId, tuple[float, int]] = dict.fromkeys(history.saved_ids, (0, 0))
 
     def observe_cameras(self, now_s: float) -> None:
         """Call this once per tick."""
@@ -34,11 +39,22 @@ class DriftRecorder:
             if len(frames):
                 self._selector.observe_frames(index, times_s, frames)
             camera.monitor.record_requests(requested_at_s, failed_at_s)
-            if now_s < requested_at_s + FORGETTING_TIMEOUT_S:
+            if not (name or self._observe_route(index, requested_at_s)):
+                if camera.monitor.find_fault(now_s) != "absent":
+                    states[index] = self._camera_states.get(index, "ok")
+            elif now_s < requested_at_s + FORGETTING_TIMEOUT_S:
                 states[index] = state = self._camera_states.get(index, "ok")
                 absences[name or index] = now_s - requested_at_s if state == "absent" else None
         self._camera_states = states
         self._history.observe_cameras(absences, now_s)
+
+    def _observe_route(self, index: int, requested_at_s: float) -> bool:
+        """Return whether it counts as a camera."""
+        previous_s, missing_count = self._routes.get(index, (0, _ROUTE_TICK_COUNT_MIN))
+        if missing_count and requested_at_s != previous_s:
+            missing_count -= 1
+            self._routes[index] = (requested_at_s, missing_count)
+        return not missing_count
 
     def record_changes(self, now_s: float) -> None:
         selector, state = self._selector, self._shared_state

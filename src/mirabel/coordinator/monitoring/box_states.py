@@ -28,7 +28,6 @@ REFUSAL_RATE_MAX = 0.02
 VERSION_LAG_MAX = 2
 
 BOX_STATES: tuple[BoxState, ...] = get_args(BoxState)
-_CAMERA_FAULT_COLUMNS = [state != "drifted" for state in FAULTY_CAMERA_STATES]
 # The upload results after which a box has nothing left to teach.
 _HEALTHY_RESULTS = ("uploaded", "nothing_new", "early_round", "canary", "not_invited")
 
@@ -51,10 +50,19 @@ def classify_boxes(
         "not_learning": telemetry.select_boxes(not_learning_ids),
         "drifting": statuses["has_alarm"],
         "refusing": refused > REFUSAL_RATE_MAX * offered,
-        "camera_fault": statuses["camera_counts"][:, _CAMERA_FAULT_COLUMNS].sum(axis=1) > 0,
+        "camera_fault": _find_camera_faults(telemetry),
     }
     choices = [BOX_STATES.index(state) for state in conditions]
     return np.select(list(conditions.values()), choices, BOX_STATES.index("serving"))
+
+
+def _find_camera_faults(telemetry: FleetTelemetry) -> Mask:
+    """A box whose cameras are all absent has none, since every idle bus looks like that."""
+    counts = count_box_cameras(telemetry)
+    unusable_counts = counts["frozen"] + counts["blank"] + counts["corrupt"]
+    is_sending = counts["ok"] + counts["drifted"] > 0
+    has_fault: Mask = (unusable_counts > 0) | (is_sending & (counts["absent"] > 0))
+    return has_fault
 
 
 def find_learning_failures(
