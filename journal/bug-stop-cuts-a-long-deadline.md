@@ -3,10 +3,11 @@
 **Found by.** A comparison of the documents (a model)
 
 **Symptom.** The manual says that a stopping box answers what it has admitted. With a deadline of over 4 s, the
-supervisor could kill the server first. This was read from the code, and not run.
+supervisor could kill the server first. With a deadline of 20 s and a full queue, 70 of 170 requests got no reply.
+`mirabel up` also killed its boxes after 10 s, which lost 8 of 170 once the supervisor waited.
 
-**Cause.** The supervisor's timeout was a constant.
+**Cause.** Both timeouts were constants.
 
-**Fix.** It is 4 s plus the deadline.
+**Fix.** The deadline is added to both.
 
-**Test.** `test_stopping_server_has_time_to_answer_within_a_long_deadline`.
+**Test.** `test_stopping_server_has_time_to_answer_within_a_long_deadline` and `tests/cluster/test_stop.py`.

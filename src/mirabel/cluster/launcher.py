@@ -45,7 +45,7 @@ from mirabel.coordinator.main import run_coordinator
 _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 180.0
 _EXIT_TIMEOUT_S = 3.0
-_STOP_TIMEOUT_S = 10.0
+_STOP_TIMEOUT_S = 10.0  # beyond the deadline, within which a box answers what it has admitted
 # Below the priority of a native server, which a gate that fills every core would make late.
 _COORDINATOR_NICENESS = -2
 # A box's supervisor, server, agent and trainer. A pipe write of this size is atomic.
@@ -272,7 +272,8 @@ class Launcher:
                     os.kill(node.pids[0], signal.SIGTERM)
                 for pid in node.pids:
                     os.kill(pid, signal.SIGCONT)
-        self._wait_for_exit(nodes, _STOP_TIMEOUT_S)
+        deadline_ms = max((self._configs[node.id].fleet.deadline_ms for node in nodes), default=0)
+        self._wait_for_exit(nodes, _STOP_TIMEOUT_S + deadline_ms / 1000)
 
 
 def _kill_descendants() -> None:
