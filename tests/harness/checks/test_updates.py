@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from mirabel.harness.history.events import AcceptanceObservation
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate, VariantRecord
@@ -135,4 +136,16 @@ def test_update_that_got_202_well_before_a_rollback_must_be_listed(tmp_path):
     history.events.append(AcceptanceObservation(time_s=3.5, round=1, box_id="box-0002"))
     manifest = create_manifest(1, status="skipped", reason="rollback", version=1, updates=())
     history.add_manifest(5.6, manifest)
+    assert "accepted_update_dropped" in history.count_violations("P4")
+
+
+def test_command_after_the_end_of_a_round_excuses_no_update_from_before_that_end(tmp_path):
+    history = HistoryBuilder(tmp_path)
+    history.add_poll(9.0, REPLICA_IDS[0], 1, [1])
+    poll = history.events.pop()
+    status = replace(poll.status, fleet=replace(poll.status.fleet, remaining_s=-4.0))
+    history.events.append(replace(poll, status=status))
+    history.events.append(AcceptanceObservation(time_s=4.0, round=1, box_id="box-0002"))
+    manifest = create_manifest(1, status="skipped", reason="rollback", version=1, updates=())
+    history.add_manifest(9.6, manifest)
     assert "accepted_update_dropped" in history.count_violations("P4")

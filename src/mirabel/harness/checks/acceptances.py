@@ -21,7 +21,9 @@ COMMAND_DURATION_S = 1.0  # from reading the round's updates until the round is 
 
 def check_acceptances(run: RunInfo, events: EventLog) -> Iterator[Case]:
     """An accepted update is held unsynced by a majority, so only its crash excuses a loss."""
-    ends_s, decisions = _bound_round_ends(events), events.get_first_manifests()
+    ends_s, decisions = _bound_round_ends(events, NOTICE_MIN_S), events.get_first_manifests()
+    # A command gives no notice, and its list of updates precedes its swap.
+    command_ends_s = _bound_round_ends(events, -COMMAND_DURATION_S)
     listed = {
         (number, box_id)
         for number, event in decisions.items()
@@ -39,9 +41,8 @@ def check_acceptances(run: RunInfo, events: EventLog) -> Iterator[Case]:
             if crash.time_s < decision.time_s and crash.end_s > event.time_s
             for replica_id in crash.replica_ids
         }
-        end_s = ends_s[event.round]
-        if decision.manifest.reason in COMMAND_REASONS:  # no notice, and its list precedes its swap
-            end_s -= NOTICE_MIN_S + COMMAND_DURATION_S
+        is_command = decision.manifest.reason in COMMAND_REASONS
+        end_s = (command_ends_s if is_command else ends_s)[event.round]
         if event.time_s < end_s and 2 * len(crashed_ids) <= run.coordinator_count:
             yield (
                 "accepted_update_dropped",
@@ -50,11 +51,11 @@ def check_acceptances(run: RunInfo, events: EventLog) -> Iterator[Case]:
             )
 
 
-def _bound_round_ends(events: EventLog) -> dict[int, float]:
+def _bound_round_ends(events: EventLog, notice_s: float) -> dict[int, float]:
     """Return a time before which each round was certainly open."""
     ends_s: dict[int, float] = defaultdict(lambda: -math.inf)
     for poll in events.get_events(ReplicaObservation):
         if poll.status and poll.status.ready and (fleet := poll.status.fleet):
-            end_s = poll.sent_s + min(fleet.remaining_s, NOTICE_MIN_S) - DEADLINE_SKEW_S
+            end_s = poll.sent_s + min(fleet.remaining_s, notice_s) - DEADLINE_SKEW_S
             ends_s[fleet.round] = max(ends_s[fleet.round], end_s)
     return ends_s
