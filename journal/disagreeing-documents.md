@@ -19,8 +19,9 @@ statement is the right one. Where the weaker one is right, the manual now says i
 
 ## The stronger statement is right, and the code does not keep it yet
 
-Both are known issues, with a test.
+Each is a known issue, with a test.
 
+- An interrupted command takes effect within 5 s, but within 20 s if its client falls silent without a disconnection. A shorter lease would cancel commands over slow links.
 - A camera with no drift gets the stable model, but a whole model's variant answers it [on a busy box](bug-busy-box-mixes-cameras.md).
 - A booting box refuses with 503, but [not while it builds its model](bug-booting-box-replies-late.md). The watchdog's 120 s for that build are right, and now stated.
 
@@ -29,7 +30,6 @@ Both are known issues, with a test.
 | Subject | What holds, and why |
 | --- | --- |
 | A dead box's rates | 15 s in the figures, 25 s until `silent`, 90 s in the controller. A tunnel must not move the task weights |
-| An interrupted command | 5 s after a disconnection, and 20 s after silence. A shorter lease would cancel commands over slow links |
 | A round's cost | 300 boxes for each of a model's four groups, so that a new drift is not outdrawn by quiet boxes |
 | A replica that is cut off | It refuses every credential but still shows its own health, which the alerts need |
 | A backup without a majority | It needs the secret, since nobody can check whether the operator's credential was replaced |
@@ -44,7 +44,7 @@ Both are known issues, with a test.
 | The number of replicas | Commands create 1, 3 or 5. Refusing an edited number would stop a fleet that runs today |
 | The kept versions | Also the newest without a canary |
 | No admitted request waits for training | With several workers one is left idle, but only while every admitted request stays on time, and whatever the trainer does. Draining first would idle them all |
-| No admission depends on the trainer | None reads its progress. Its trials choose among committed models, whose cost admission must know |
+| No admission depends on the trainer | None depends on its state. Its trials choose among committed models, whose cost admission must know |
 | The gate's half point | The shortest step passes if its loss against the best is within two standard errors. The gate's own standard error is up to 1.1 points |
 | Rounds change no buffer | They train the running statistics of batch norms, which are most of a recovery |
 | A tilt raises an alarm | The synthetic one does. A slight one can keep the statistics |
