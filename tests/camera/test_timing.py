@@ -67,12 +67,17 @@ def test_backlog_of_a_link_that_nearly_stalls_keeps_its_capture_times(delayed_co
         assert clock.add_frame(arrived_at_s) == pytest.approx(captured_at_s, abs=0.1)
 
 
-def list_stale_times(frames, has_fragments=False):
+def get_header_bytes(index, frame_count):
+    """Return the length of an MP4 packet's header, with fragments of `frame_count` frames."""
+    return 0 if index % frame_count else 200
+
+
+def list_stale_times(frames, has_fragments=False, frame_count=20):
     """`frames` are pairs of a capture time and an arrival time."""
     clock, limit, stale_times_s = TimestampClock(), AgeLimit(has_fragments), []
     clock.add_frame(0.0, min(arrived_at_s - time_s for time_s, arrived_at_s in frames))
-    for time_s, arrived_at_s in frames:
-        limit.add_packet(arrived_at_s, time_s)
+    for index, (time_s, arrived_at_s) in enumerate(frames):
+        limit.add_packet(arrived_at_s, time_s, get_header_bytes(index, frame_count))
         limit.add_frame(time_s)
         if arrived_at_s - clock.add_frame(time_s, arrived_at_s) > limit.get_age_max_s():
             stale_times_s.append(time_s)
@@ -118,8 +123,8 @@ def test_flapping_link_does_not_raise_the_age_limit_of_short_fragments():
     limit = AgeLimit(has_fragments=True)
     for index in range(200):  # the link works for the first second of every four
         time_s = index / 10
-        limit.add_packet(time_s if time_s % 4 < 1 else time_s // 4 * 4 + 4, time_s)
-    assert limit.get_age_max_s() <= STALE_AGE_S + 0.1
+        limit.add_packet(time_s if time_s % 4 < 1 else time_s // 4 * 4 + 4, time_s, 200)
+    assert round(limit.get_age_max_s(), 6) <= STALE_AGE_S + 0.1
 
 
 @pytest.mark.parametrize("frame_count", [1, 5, 10, 20])
@@ -127,9 +132,36 @@ def test_link_that_begins_to_flap_does_not_raise_the_age_limit(frame_count):
     limit = AgeLimit(has_fragments=True)
     for index in range(900):
         end_s = (index // frame_count + 1) * frame_count / 10
-        limit.add_packet(end_s if end_s < 14 or end_s % 7 < 1 else end_s // 7 * 7 + 7, index / 10)
+        arrived_at_s = end_s if end_s < 14 or end_s % 7 < 1 else end_s // 7 * 7 + 7
+        limit.add_packet(arrived_at_s, index / 10, get_header_bytes(index, frame_count))
         limit.add_frame(index / 10)
         assert limit.get_age_max_s() <= STALE_AGE_S + frame_count / 10 + 0.01
+
+
+def test_flapping_link_does_not_raise_the_age_limit_of_a_cluster_that_is_sent_by_frame():
+    limit = AgeLimit(has_fragments=True)
+    for index in range(200):  # clusters of 5 s; the link works for the first second of every four
+        time_s, header_bytes = index / 10, 7 if index % 50 else 23
+        limit.add_packet(time_s if time_s % 4 < 1 else time_s // 4 * 4 + 4, time_s, header_bytes)
+    assert limit.get_age_max_s() <= STALE_AGE_S + 0.1
+
+
+def test_link_that_flaps_from_the_start_does_not_raise_the_age_limit_of_long_fragments():
+    limit = AgeLimit(has_fragments=True)
+    for index in range(200):  # fragments of 1 s, on a link that delivers them every 4 s
+        limit.add_packet(index // 40 * 4 + 4, index / 10, get_header_bytes(index, 10))
+    assert limit.get_age_max_s() <= STALE_AGE_S + 1.1
+
+
+@pytest.mark.parametrize("first_frame_count", [1, 10])
+def test_fragments_may_grow_with_the_keyframe_interval(first_frame_count):
+    limit = AgeLimit(has_fragments=True)
+    for index in range(300):
+        frame_count = first_frame_count if index < 150 else 30
+        end_s = (index // frame_count + 1) * frame_count / 10
+        limit.add_packet(end_s, index / 10, get_header_bytes(index, frame_count))
+        limit.add_frame(index / 10)
+        assert index < 180 or end_s - index / 10 <= limit.get_age_max_s()
 
 
 def test_fragments_may_grow_with_the_frame_interval():

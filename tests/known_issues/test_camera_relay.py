@@ -8,7 +8,6 @@ import pytest
 from mirabel.camera.source import VideoSource
 from mirabel.camera.timing import (
     STALE_AGE_S,
-    AgeLimit,
     ArrivalClock,
     DriftEstimator,
     TimestampClock,
@@ -53,9 +52,9 @@ def test_camera_without_timestamps_may_lower_its_frame_rate():
     assert {time_s for time_s in times_s if clock.add_frame(time_s) != time_s} <= {11.0, 12.0}
 
 
-@mark_known_issue("with no regular fragments before them, stalls look like long fragments")
-def test_link_that_flaps_from_the_start_does_not_raise_the_age_limit_of_long_fragments():
-    limit = AgeLimit(has_fragments=True)
-    for index in range(200):  # fragments of 1 s, on a link that delivers them every 4 s
-        limit.add_packet(index // 40 * 4 + 4, index / 10)
-    assert limit.get_age_max_s() <= STALE_AGE_S + 1.1
+@mark_known_issue("a queue that grows by frames, at an even rate, looks like slow timestamps")
+def test_frames_of_an_overloaded_transcoder_have_true_times():
+    clock, estimator = TimestampClock(), DriftEstimator()
+    for index in range(1000):  # it forwards 23 of 25 frames/s, with a large keyframe in every 25
+        estimator.add_packet(index / 23, index / 25, 1000 * index + 20_000 * (index // 25))
+        assert clock.add_frame(index / 25, index / 23, estimator.drift) - index / 25 <= STALE_AGE_S

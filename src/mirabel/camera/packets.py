@@ -41,6 +41,7 @@ class ReceivedPacket:
     arrived_at_s: float
     is_read_ahead: bool  # if so, it arrived at an unknown time during the opening
     has_loss: bool  # bytes are missing in it, or next to it
+    header_bytes: int  # the most bytes between two packets of any stream, since the previous one
 
     @property
     def timestamp_s(self) -> float | None:
@@ -162,9 +163,13 @@ class PacketReader:
     def _read_packets(self, records: LogRecords) -> None:
         started_at_s, had_loss, offset = time.monotonic(), False, 0
         is_transport_stream = self._container.format.name == "mpegts"
+        header_bytes = end_offset = 0
         for packet in self._container.demux():
             if self._is_closed:
                 return
+            start_offset = end_offset if packet.pos is None else packet.pos
+            header_bytes = max(header_bytes, start_offset - end_offset)
+            end_offset = start_offset + packet.size
             if packet.stream is not self._stream or not packet.size:
                 records[:] = [record for record in records if self._has_loss([record])][:1]
                 continue
@@ -179,8 +184,10 @@ class PacketReader:
             has_loss |= is_read_ahead and self._has_opening_loss
             records.clear()
             # A parser returns a frame once the next has begun, so the loss may be in either.
-            received = ReceivedPacket(packet, now_s, is_read_ahead, has_loss or had_loss)
-            had_loss = has_loss
+            received = ReceivedPacket(
+                packet, now_s, is_read_ahead, has_loss or had_loss, header_bytes
+            )
+            had_loss, header_bytes = has_loss, 0
             with self._condition:
                 self._queue.append(received)
                 self._queue_bytes += packet.size

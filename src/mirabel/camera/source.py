@@ -173,7 +173,7 @@ class _FrameTimer:
     def add_packet(self, received: ReceivedPacket, earliest_arrival_s: float) -> None:
         self._arrived_at_s = received.arrived_at_s
         packet, timestamp_s = received.packet, received.timestamp_s
-        self._age_limit.add_packet(received.arrived_at_s, timestamp_s)
+        self._age_limit.add_packet(received.arrived_at_s, timestamp_s, received.header_bytes)
         if self._has_timestamps:
             self._source_time_s = earliest_arrival_s
             # A container's offsets include its other streams and its padding.

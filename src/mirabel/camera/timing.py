@@ -20,6 +20,9 @@ _CATCH_UP_RATE_MIN = 0.05  # seconds of backlog a second
 _HELD_FRAME_COUNT = 3  # FFmpeg's demuxer and parser hold a frame each; the third is a margin
 _FRAGMENT_GAP_MIN_S = STALE_AGE_S / 2
 _FRAGMENT_SAMPLE_COUNT = 4
+# A longer header begins a fragment. WebM's shortest cluster header is as long as a block group's,
+# so the second limit applies only to a stream that has exceeded it.
+_SIMPLE_BLOCK_HEADER_BYTES_MAX, _BLOCK_GROUP_HEADER_BYTES_MAX = 12, 20
 _DELAY_COUNT_MAX = 16  # of the frames that a codec reorders
 _STEADY_DURATION_S, _STEADY_JITTER_S = 0.8, 0.1
 _RATE_WINDOWS_S = (2.5, 10.0)
@@ -172,61 +175,55 @@ class ArrivalClock:
 
 
 class FragmentMeter:
-    """Measures the duration of a live container's fragments from the gaps between packets.
+    """Measures for how long a live MP4 or Matroska fragment delays its first frame.
 
-    A stall is a gap too, so no later gap counts for more than the shortest regular fragments.
+    A stall is a gap between packets too, so no gap counts for more than the recent fragments' span.
     """
 
     def __init__(self) -> None:
-        self._arrived_at_s = self._fragment_at_s = math.inf
+        self._arrived_at_s = self._gap_end_s = math.inf
         self._gaps_s: deque[float] = deque(maxlen=_FRAGMENT_SAMPLE_COUNT)
-        self._fragments: deque[tuple[float, int]] = deque(maxlen=_FRAGMENT_SAMPLE_COUNT)
-        self._packet_count = 0  # since the last gap
-        self._regular_fragment = (math.inf, 0)  # its duration and its packet count
+        self._spans_s = deque([0.0], maxlen=_FRAGMENT_SAMPLE_COUNT + 1)  # the last is incomplete
+        self._start_s: float | None = None  # the first timestamp of that fragment
+        self._block_header_bytes_max = _SIMPLE_BLOCK_HEADER_BYTES_MAX
         self._lag_min_s = math.inf  # of an arrival after its timestamp
         self._run_timestamp_s = self._run_lag_s = math.inf  # the start of packets with one lag
-        self._steady_lag_s = math.inf  # of a long run that had no backlog
+        self._steady_lag_s = math.inf  # of a long run within one fragment
 
-    def add_packet(self, arrived_at_s: float, timestamp_s: float | None) -> None:
+    def add_packet(self, arrived_at_s: float, timestamp_s: float | None, header_bytes: int) -> None:
+        """`header_bytes` is that of `ReceivedPacket`."""
         gap_s, self._arrived_at_s = arrived_at_s - self._arrived_at_s, arrived_at_s
         if gap_s > _FRAGMENT_GAP_MIN_S:
             self._gaps_s.append(gap_s)
-            self._add_fragment(arrived_at_s - self._fragment_at_s, self._packet_count)
-            self._fragment_at_s, self._packet_count = arrived_at_s, 0
-        elif self._gaps_s and arrived_at_s - self._fragment_at_s > min(self._gaps_s):
+            self._gap_end_s = arrived_at_s
+        elif self._gaps_s and arrived_at_s - self._gap_end_s > min(self._gaps_s):
             self._gaps_s.clear()  # packets arrive steadily, so the gaps were stalls
-        self._packet_count += 1
-        if timestamp_s is not None:
-            self._add_lag(timestamp_s, arrived_at_s - timestamp_s)
+        if timestamp_s is None:
+            return
+        if self._start_s is None:
+            self._start_s = timestamp_s
+            return
+        self._spans_s[-1] = abs(timestamp_s - self._start_s)
+        if header_bytes > self._block_header_bytes_max:
+            self._spans_s.append(0.0)
+            self._start_s, self._run_lag_s = timestamp_s, math.inf
+        if header_bytes > _BLOCK_GROUP_HEADER_BYTES_MAX:
+            self._block_header_bytes_max = _BLOCK_GROUP_HEADER_BYTES_MAX
+        self._add_lag(timestamp_s, arrived_at_s - timestamp_s)
 
-    def get_duration_s(self, frame_interval_s: float) -> float:
+    def get_duration_s(self) -> float:
         if self._steady_lag_s <= self._lag_min_s + 2 * _STEADY_JITTER_S:
-            return min(frame_interval_s, self._get_usual_gap_s())
-        # A muxer cuts by time or by frames, and the camera may lower its frame rate.
-        duration_s, packet_count = self._regular_fragment
-        return min(self._get_usual_gap_s(), max(duration_s, packet_count * frame_interval_s))
-
-    def _get_usual_gap_s(self) -> float:
-        """The longest gap may be a stall."""
-        return sorted(self._gaps_s)[-2] if len(self._gaps_s) > 1 else 0.0
-
-    def _add_fragment(self, duration_s: float, packet_count: int) -> None:
-        if duration_s > 0.0:
-            self._fragments.append((duration_s, packet_count))
-        if len(self._fragments) == _FRAGMENT_SAMPLE_COUNT:
-            durations_s, counts = zip(*self._fragments, strict=True)
-            if max(counts) == min(counts) > 1:
-                self._regular_fragment = min(self._regular_fragment, (max(durations_s), counts[0]))
+            return 0.0  # the muxer sends each frame before its fragment is complete
+        # The longest gap may be a stall.
+        gap_s = sorted(self._gaps_s)[-2] if len(self._gaps_s) > 1 else 0.0
+        return min(gap_s, max(self._spans_s))
 
     def _add_lag(self, timestamp_s: float, lag_s: float) -> None:
-        """A long fragment's packets arrive together, so each has less lag than the one before."""
+        """A buffered fragment's packets arrive together, so each has less lag than the last."""
         self._lag_min_s = min(self._lag_min_s, lag_s)
         if abs(lag_s - self._run_lag_s) > _STEADY_JITTER_S:
             self._run_timestamp_s, self._run_lag_s = timestamp_s, lag_s
-        elif (
-            timestamp_s - self._run_timestamp_s >= _STEADY_DURATION_S
-            and self._packet_count > _FRAGMENT_SAMPLE_COUNT
-        ):
+        elif timestamp_s - self._run_timestamp_s >= _STEADY_DURATION_S:
             self._steady_lag_s = min(self._steady_lag_s, lag_s)
 
 
@@ -242,9 +239,9 @@ class AgeLimit:
         self._position_s = math.inf
         self._step_s, self._interval_s, self._interval_min_s = 0.0, 0.0, math.inf
 
-    def add_packet(self, arrived_at_s: float, timestamp_s: float | None = None) -> None:
+    def add_packet(self, arrived_at_s: float, timestamp_s: float | None, header_bytes: int) -> None:
         if self._fragments:
-            self._fragments.add_packet(arrived_at_s, timestamp_s)
+            self._fragments.add_packet(arrived_at_s, timestamp_s, header_bytes)
 
     def add_frame(self, position_s: float, delay_count: int = 0) -> None:
         """`delay_count` is that of `DecodedFrame`."""
@@ -258,7 +255,7 @@ class AgeLimit:
             self._interval_s, self._interval_min_s = short_s, min(self._interval_min_s, long_s)
 
     def get_age_max_s(self) -> float:
-        fragment_s = self._fragments.get_duration_s(self._interval_s) if self._fragments else 0.0
+        fragment_s = self._fragments.get_duration_s() if self._fragments else 0.0
         held_s = self.held_count * (self._interval_s - self._interval_min_s)
         return max(STALE_AGE_S + fragment_s, held_s)
 
