@@ -11,4 +11,7 @@ share them, so after the first write passes take turns, and a pass that overlapp
 
 **Cost.** With ResNet-18, 2 ms at each load and 7 us a pass, and nothing for a module that ONNX Runtime serves. Global arrays that the code names are kept twice. State inside a library's object, an iterator or a file is not reset.
 
+**A regression.** An independent test (a model) found that a module hung if a global object of its own held the `queue.Queue` of a worker thread. The reset restored the queue's
+list of waiters, so the worker never woke. Libraries' objects are now skipped at every depth. A queue in the module's own attribute had always hung so, and now keeps its waiters.
+
 **Test.** tests/learning/test_global_state.py.

@@ -1,5 +1,6 @@
 """State outside a module, which only a rare input writes, changes no later answer."""
 
+import queue
 import threading
 import types
 
@@ -9,6 +10,7 @@ import torch
 
 from mirabel.learning.runtime import torch_state
 from tests.learning.test_hidden_control_flow import INPUTS, create_backbone
+from tests.support.waiting import wait_until
 
 OFFSET = 0
 HISTORY = {"rows": []}
@@ -131,4 +133,25 @@ def test_pass_does_not_read_what_another_variants_pass_is_writing():
 def test_module_that_only_reads_globals_takes_no_lock():
     backbone = create_backbone(lambda _, x: x + TENSOR + (OFFSET if x.max() > 1 else 0))
     backbone.prepare(backbone.initialize_weights(0), 1).compute_features(INPUTS)
+    assert not torch_state._has_global_write.is_set()
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+def test_module_may_use_the_queue_of_a_worker_thread(is_attribute):
+    def run_jobs():
+        while (job := worker.jobs.get()) is not None:
+            job[1].put(job[0] + 1)
+
+    def run_in_worker(_, inputs):
+        worker.jobs.put((inputs.numpy(force=True), results := queue.SimpleQueue()))
+        return torch.from_numpy(results.get(timeout=5))
+
+    worker = types.SimpleNamespace(jobs=queue.Queue())
+    threading.Thread(target=run_jobs, daemon=True).start()
+    backbone = create_backbone(run_in_worker, worker if is_attribute else None)
+    prepared = backbone.prepare(backbone.initialize_weights(0), 1)
+    for _ in range(3):
+        wait_until(lambda: worker.jobs.not_empty._waiters)
+        np.testing.assert_allclose(prepared.compute_features(INPUTS), INPUTS + 1)
+    worker.jobs.put(None)
     assert not torch_state._has_global_write.is_set()

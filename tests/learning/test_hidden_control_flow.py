@@ -15,13 +15,13 @@ from mirabel.learning.runtime.torch_adapter import TorchBackbone
 INPUTS = np.array([[0.1, 0.2, 0.3], [2, 4, 8], [-3, 5, 1]], np.float32)
 
 
-def create_backbone(function):
+def create_backbone(function, stored=None):
     class Module(torch.nn.Module):
         def __init__(self):
             super().__init__()
             self.gain = torch.nn.Parameter(torch.ones(3))
             self.register_buffer("mean", torch.zeros(3))
-            self.stored = None
+            self.stored = stored
             self.tracker = types.SimpleNamespace(
                 offsets={"bright": torch.zeros(3)}, history=[[[[]]]]
             )

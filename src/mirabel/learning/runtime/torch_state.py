@@ -18,7 +18,7 @@ from mirabel.learning.runtime.torch_globals import UNBOUND, find_variables, is_m
 
 _HOOK_TABLES = frozenset(name for name in vars(torch.nn.Module()) if "hook" in name)
 # Other threads use these, so they are never reset.
-_SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger)
+_SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger, threading.Condition)
 _ARRAY_TYPES = (np.ndarray, bytearray, typed_array.array)
 _DATA_TYPES = (dict, list, deque, set, tuple, types.SimpleNamespace, torch.Tensor, torch.nn.Module)
 # Every variant's module has the same globals. Passes take turns only once one has written any.
@@ -73,12 +73,9 @@ class _GlobalState:
 
     def __init__(self, module: Any, visited: set[int]) -> None:
         self._values = [(variable, variable.read()) for variable in find_variables(module)]
-        roots = [
-            value
-            for _, value in self._values
-            if isinstance(value, _DATA_TYPES + _ARRAY_TYPES) or is_model_code(type(value))
-        ]
-        self._snapshot = _Snapshot(roots, visited)
+        self._snapshot = _Snapshot(
+            [value for _, value in self._values], visited, _is_library_object
+        )
         self._copies = {
             id(array): array.detach().clone() if torch.is_tensor(array) else copy.copy(array)
             for array in self._snapshot.arrays
@@ -127,7 +124,12 @@ class _GlobalState:
 class _Snapshot:
     """Shallow copies of the containers and slots that `roots` reach, and the arrays' checksums."""
 
-    def __init__(self, roots: list[Any], visited: set[int]) -> None:
+    def __init__(
+        self,
+        roots: list[Any],
+        visited: set[int],
+        is_excluded: Callable[[Any], bool] = lambda _: False,
+    ) -> None:
         """It skips the objects whose ids are in `visited`, and adds the others."""
         self._containers: list[tuple[Any, Any]] = []
         self._slots: list[tuple[Any, dict[str, Any]]] = []
@@ -135,7 +137,7 @@ class _Snapshot:
         pending = list(roots)
         while pending:
             item = pending.pop()
-            if id(item) in visited or isinstance(item, _SHARED_TYPES):
+            if id(item) in visited or isinstance(item, _SHARED_TYPES) or is_excluded(item):
                 continue
             visited.add(id(item))
             if (torch.is_tensor(item) and not item.is_meta) or isinstance(item, _ARRAY_TYPES):
@@ -176,6 +178,11 @@ class _Snapshot:
                     object.__delattr__(item, name)
                 for name, value in content.items():
                     object.__setattr__(item, name, value)
+
+
+def _is_library_object(item: Any) -> bool:
+    """Other threads may use such an object, as they do a queue or an executor."""
+    return not (isinstance(item, _DATA_TYPES + _ARRAY_TYPES) or is_model_code(type(item)))
 
 
 def _read_slots(item: object) -> dict[str, Any]:
