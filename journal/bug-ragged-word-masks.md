@@ -8,7 +8,8 @@
 
 **Fix.** A column of exactly two words with a repeat is also refused if most rows have one length above 1, if no row has a single item, or if every row ends in the
 same word, as a mask does that is cut after its last class. That rule knows no language. Whatever the lengths and the other words, a cell is refused if it
-has a repeat and a word for "no" or "false", from a list of about 20 languages. The names of a model's own classes are exempt.
+has a repeat and a word for "no" or "false", from a list of about 20 languages. The names of a model's own classes are exempt. So are `off` and `absent` in a column with no `on` or `present`:
+an independent test (a model) found that traffic lights, as in `green;green;off`, were refused.
 
 **Cost.** A new task of two classes whose lists repeat names and have such lengths is now refused, with the remedy to write each name once.
 

@@ -177,3 +177,11 @@ def test_lists_with_one_item_for_each_object_are_read(tmp_path):
     assert read_column(tmp_path, *cells) == (("dog", "pram"), [1, 3, 2, 1, 0, 3, 1])
     task = TaskSpec("objects", 2, kind="multi_label", class_names=("dog", "pram"))
     assert read_column(tmp_path, "dog;dog", "pram;dog;dog", known_tasks=(task,))[1] == [1, 3]
+
+
+@pytest.mark.parametrize(("name", "opposite"), [("off", "on"), ("absent", "present")])
+def test_word_that_may_name_a_class_shows_a_mask_only_beside_its_opposite(tmp_path, name, opposite):
+    class_names, _ = read_column(tmp_path, f"green;green;{name}", "red", f"{name};{name}")
+    assert set(class_names) == {"green", "red", name}
+    with pytest.raises(InputError, match="could be a mask"):
+        read_column(tmp_path, f"{name};{opposite};{name}", opposite, f"unknown;{name}")

@@ -35,9 +35,11 @@ _FLAGS = {*_MASK_VALUES, "yes", "no"}
 # Spreadsheets and forms write a mask's zero as one of these words, which name no class.
 _NEGATIONS = {
     *("no", "nein", "non", "nee", "nej", "nei", "nie", "ne", "nem", "nu", "não", "nao", "нет"),
-    *("όχι", "否", "いいえ", "아니요", "off", "absent", "false", "falsch", "faux", "falso"),
+    *("όχι", "否", "いいえ", "아니요", "false", "falsch", "faux", "falso"),
     *("onwaar", "falskt", "usann", "epätosi", "fałsz", "nepravda", "hamis", "ложь"),
 }
+# Without its opposite, such a word may name a class, as of a traffic light.
+_NEGATIONS_BY_OPPOSITE = {"on": "off", "present": "absent"}
 # Below this many labels, a column of distinct values may still be a task.
 _IDENTIFIER_COLUMN_ROWS_MIN = 20
 
@@ -244,7 +246,8 @@ def _find_positional_cell(items: _Items, known_names: set[str], cells: Sequence[
         ("1", "0") in lists or any(SEPARATOR_PATTERN.fullmatch(cell.strip()[-1:]) for cell in items)
     )
     is_ragged_word_mask = _resembles_ragged_mask([items[cell] for cell in cells if items.get(cell)])
-    negations = _NEGATIONS - known_names
+    opposites = _NEGATIONS_BY_OPPOSITE.keys() & {value for values in lists for value in values}
+    negations = {*_NEGATIONS, *(_NEGATIONS_BY_OPPOSITE[word] for word in opposites)} - known_names
     for cell, values in items.items():
         distinct = set(values)
         has_repeat = len(distinct) < len(values)
