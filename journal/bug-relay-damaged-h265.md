@@ -14,3 +14,4 @@ flag.
 **Open.** Damage that no container reports. With 50 bytes cut from a keyframe at 100 random offsets, the decoder noticed none, also with every one of its `err_detect` flags: arithmetic
 coding decodes any bytes to some picture. If the encoder adds each picture's MD5, `crccheck` finds all 100, so the relay now checks it
 (`test_h265_damage_is_dropped_if_pictures_have_a_checksum`). It costs nothing for a stream without one.
+H.264 has no such checksum: with 40 random bytes in a transport packet, 8 of 60 files gave a damaged picture.

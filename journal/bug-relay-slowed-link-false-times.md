@@ -15,4 +15,6 @@ That is better than answers with a wrong time.
 
 **Why both stay open.** Without timestamps the relay has only bytes and their arrival times. A camera of 10 frames a second, behind a link that passes one frame each second, gives the
 same bytes at the same times as a camera that has fallen to one. Likewise a link at 60% of the rate equals a camera that paces 6 frames a second. One must be dropped and the other answered, so no rule is right for both.
+The link of `test_backlog_of_a_link_that_nearly_stalls_keeps_its_capture_times` is such a case, so that test and the expected failure of a lower frame rate cannot both pass.
+A real MJPEG camera that fell from 10 frames a second to one had 102 lines for 113 frames, against 122 for 123 in 0.5.0.
 A saturated link could often be guessed from the arrival of single bytes, but that gives no capture time, and would drop every frame of a camera that skips frames to fit its link.
