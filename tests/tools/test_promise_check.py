@@ -14,9 +14,14 @@ from mirabel.learning.model.model import load_model
 from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
 from tools.promise_check.evidence import Export, Result
-from tools.promise_check.history import History, Inference, Stall, Traffic
+from tools.promise_check.history import NO_REPLY, Fault, History, Inference, Stall, Traffic
 from tools.promise_check.model_checks import check_steps
-from tools.promise_check.serving_checks import check_deadlines, matches_export, measure_stalls
+from tools.promise_check.serving_checks import (
+    check_deadlines,
+    check_statuses,
+    matches_export,
+    measure_stalls,
+)
 from tools.promise_check.stalls import parse_stalls, watch_servers
 from tools.promise_check.throughput_checks import list_disturbances
 
@@ -151,3 +156,26 @@ def test_a_sparse_file_is_copied_exactly(tmp_path):
         file.truncate(8 << 20)
     copy_extents(source, target)
     assert target.read_bytes() == source.read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("statuses", "violation_count"),
+    [
+        ((200, NO_REPLY, 503, 503, 200), 0),
+        ((200, NO_REPLY, 503, 200, 503), 1),  # the booted box had a model
+        ((200, 503, NO_REPLY, 503, 200), 1),  # so had the one that was stopping
+        ((200, 503, 503, 200, 200), 2),  # no request shows that it stopped
+    ],
+)
+def test_boot_is_dated_by_the_load_if_the_recorder_lags(statuses, violation_count):
+    requests = [
+        Inference("", "box", "task", [0], True, sent_s=2 * x, received_s=2 * x + 0.01, status=y)
+        for x, y in enumerate(statuses, 1)
+    ]
+    for request in requests:
+        request.error = "refused: no_model" * (request.status == 503)
+    history = SimpleNamespace(
+        traffic=SimpleNamespace(inferences=requests), faults=[Fault("box", "terminate", 3, 20)]
+    )
+    check_statuses(history, {}, result := Result())
+    assert len(result.violations.get("P1 stopped_serving", ())) == violation_count

@@ -152,10 +152,22 @@ def is_calibration(request: Inference, answers: list[Inference], outages: list[F
     return len({item.precision for item in answers[max(first - 1, 0) : last]}) > 1
 
 
+def find_boot_s(outage: Fault, requests: list[Inference]) -> float:
+    """Return when the restarted box first replied, to the recorder or to the load.
+
+    The recorder may lag. A `no_model` shows the boot only if it follows requests with no reply.
+    """
+    during = [item for item in requests if outage.start_s <= item.sent_s <= outage.end_s]
+    down_s = max((item.sent_s for item in during if item.status == NO_REPLY), default=outage.end_s)
+    refusals = (x for x in during if x.sent_s > down_s and x.error.startswith("refused: no_model"))
+    return min([outage.end_s, *(item.received_s for item in refusals)])
+
+
 def check_statuses(history: History, exports: dict[int, Export], result: Result) -> None:
     for box_id, requests in group_by_box(history).items():
         outages = list_outages(history, box_id)
         answers = sorted((item for item in requests if item.status == 200), key=get_received_s)
+        boots = [find_boot_s(item, requests) for item in outages if item.kind != "pause"]
         for request in requests:
             expected = {NO_REPLY, 503, 400} if request.malformed else {NO_REPLY, 200, 503, 504}
             if request.malformed and not request.binary:
@@ -168,7 +180,6 @@ def check_statuses(history: History, exports: dict[int, Export], result: Result)
             if request.error.startswith("refused: no_model"):
                 index = bisect.bisect(answers, request.sent_s, key=get_received_s)
                 served_s = answers[index - 1].sent_s if index else 0
-                boots = [item.end_s for item in outages if item.kind != "pause"]
                 if not is_calibration(request, answers, outages) and not any(
                     served_s < boot_s for boot_s in boots if boot_s < request.sent_s + 1
                 ):

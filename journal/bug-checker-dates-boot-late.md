@@ -1,0 +1,12 @@
+# The promise check blamed a booting box when its own recorder stalled
+
+**Found by.** An independent check of clients' records (a model).
+
+**Symptom.** Three pauses of 5 s of the recorder gave 131 and 151 cases of `stopped_serving`, and none without them. That may explain 91 cases of an earlier run on starved cores.
+
+**Cause.** `no_model` is excused from 1 s before a boot. Only the recorder's probe dated the boot, and the load is another process.
+
+**Fix.** The boot is also dated by the load's first `no_model` after the outage's last request with no reply. Excusing every refusal after an outage's start was rejected,
+since it would hide a box that loses its model while it drains.
+
+**Test.** `test_boot_is_dated_by_the_load_if_the_recorder_lags`.
