@@ -66,7 +66,7 @@ async def describe_boxes(replica):
 async def test_every_piece_of_state_has_a_rule_for_a_restore(replica):
     """New state needs a rule in `seed_from_backup`, a test, and an entry here."""
     assert set(Head.__struct_fields__) == {
-        *("format", "task_weights", "rollout"),  # kept
+        *("format", "task_weights", "rollout", "withdrawals"),  # kept
         *("shares_small_steps", "has_earlier_small_steps"),  # kept, unless turned off since
         *("sequence", "round", "current", "catalog", "command_count"),  # renumbered
         *("frozen", "refuses_uploads", "remaining_s", "last_command_id"),  # reset

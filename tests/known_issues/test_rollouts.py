@@ -25,6 +25,8 @@ async def test_restore_repeats_a_rollback_of_the_dashboard(replica, tmp_path):  
     await run_command(replica, "publish", write_model(replica, "next")[1])
     await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
     await asyncio.to_thread(replica.operator.send_with_failover, "POST", "/v1/admin/rollback/1")
-    expected = (await asyncio.to_thread(replica.operator.freeze_fleet)).model.digest
+    # Unlike the command line, this reads the state and records nothing.
+    [status] = (await asyncio.to_thread(replica.operator.get_statuses)).values()
+    expected = status.fleet.model.digest
     await restore_replica(replica, tmp_path / "backup.zip")
     assert (await asyncio.to_thread(replica.operator.resume_fleet)).model.digest == expected

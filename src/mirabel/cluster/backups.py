@@ -27,7 +27,7 @@ from mirabel.cluster.operator_client import (
 )
 from mirabel.cluster.retired_keys import check_backup_keys, check_retired_keys, read_key_ids
 from mirabel.cluster.superseded_keys import merge_superseded_keys
-from mirabel.cluster.withdrawals import apply_withdrawals
+from mirabel.cluster.withdrawals import adopt_intents, apply_withdrawals
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
@@ -79,7 +79,10 @@ _SINGLE_IDENTITIES: tuple[tuple[Role, str], ...] = (
 
 def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter) -> BackupIndex:
     def fetch_index() -> BackupIndex:
-        return msgspec.json.decode(client.send_with_failover("GET", "/v1/backup"), type=BackupIndex)
+        reply = client.send_with_failover("GET", "/v1/backup")
+        index = msgspec.json.decode(reply, type=BackupIndex)
+        client.record_withdrawals(index.head.withdrawals, index.head.command_count, is_current=True)
+        return index
 
     return BackupDownload(client, "/v1/backup", fetch_index).write_archive(path, track)
 
@@ -117,6 +120,7 @@ def write_unconfirmed_backup(
     if not copies:
         raise OperationError("; ".join(map(str, results)))
     newest = max(copies, key=lambda item: (item.index.head.sequence, item.revision))
+    client.record_withdrawals(newest.index.head.withdrawals, newest.index.head.command_count)
     download = BackupDownload(
         client, UNCONFIRMED_BACKUP_PATH, lambda: newest.index, allows_earlier_version=True
     )
@@ -206,6 +210,7 @@ def prepare_restore(
         index = _apply_box_intents(intents, index, first_version)
         index = _merge_join_tokens(records, index, max(previous, index.fleet_revision[0]))
         index = _merge_small_steps(first_config, records, index)
+        adopt_intents(records, index.head, first_version)
         index = apply_withdrawals(records, backup, index, blobs := NewBlobs(first_version))
         index = replace(index, restored_at=format_time(datetime.now(UTC)))
         with open_replacement(first_file, mode=0o600) as file:

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import secrets
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,13 +13,23 @@ import msgspec
 
 from mirabel.cluster.drills import FleetHistory
 from mirabel.common.errors import InputError
-from mirabel.common.files import compute_digest, create_directory, write_atomically
+from mirabel.common.files import compute_digest, create_directory, sync_directory, write_atomically
+from mirabel.common.structs import Message
 from mirabel.coordinator.fleet.join_tokens import StoredToken
 from mirabel.coordinator.fleet.registry import BoxSnapshot
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.security.credentials import Role
+from mirabel.wire.withdrawals import Withdrawals
 
 KeyKind = Literal["secret", "authority"]
+
+
+class WithdrawalIntent(Message, frozen=True):
+    """A `rollback`, `rollout abort` or `publish` that was sent, and whose outcome is unknown."""
+
+    revision: int  # it takes effect only on a head with this `command_count`
+    target_version: int | None  # of a rollback; the other commands end the canary
+    time_s: float  # Unix time, by the operator's clock
 
 
 class ChangeRecords:
@@ -32,6 +43,7 @@ class ChangeRecords:
         self._box_directory = operator_config_file.with_name("boxes")
         self._directory = operator_config_file.parent
         self._revocation_directory = self._directory / "join-token-revocation-versions"
+        self._intent_directory = self._directory / "withdrawal-intents"
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
         self._lock_file = operator_config_file.with_name(".records.lock")
 
@@ -74,11 +86,14 @@ class ChangeRecords:
         def is_of_drill(version: int) -> bool:
             return history.is_drill(max(item for item in numbers if item <= version), boxes)
 
-        for version, target_version in other.read_rollbacks().items():
-            if not is_of_drill(version):
-                self.write_rollback(version, target_version)
-        if (version := other.read_canary_end_version()) and not is_of_drill(version):
-            self.write_canary_end_version(version)
+        for instance_id in other._list_instance_ids():
+            item = other._read_instance(instance_id)
+            rollbacks = tuple(x for x in item.rollbacks if not is_of_drill(x[0]))
+            end_version = 0 if is_of_drill(item.canary_end_version) else item.canary_end_version
+            self.write_withdrawals(Withdrawals(instance_id, rollbacks, end_version))
+        for name, intent in other.read_withdrawal_intents().items():
+            if not is_of_drill(intent.revision):  # a restore sets the revision to its version
+                _write_json(self._intent_directory / name, intent)
 
     def write_box(self, box_id: str, record: BoxSnapshot) -> None:
         with self._lock_records():
@@ -155,20 +170,50 @@ class ChangeRecords:
         """Return the first version of each restore that ran with this directory."""
         return set(_read_directory(self._directory / "restores", int).values())
 
-    def write_rollback(self, version: int, target_version: int) -> None:
-        """`version` has the models of `target_version`."""
-        _write_json(self._directory / "rollbacks" / str(version), (version, target_version))
+    def write_withdrawals(self, withdrawals: Withdrawals) -> None:
+        """Add to the records of that instance. Nothing is written if they are complete."""
+        directory = self._get_instance_directory(withdrawals.instance_id)
+        for rollback in withdrawals.rollbacks:
+            path = directory / "rollbacks" / str(rollback[0])
+            if _read_replaced_json(path, tuple[int, int]) != rollback:
+                _write_json(path, rollback)
+        path = directory / "canary-end-version"
+        if withdrawals.canary_end_version > (_read_replaced_json(path, int) or 0):
+            with self._lock_records():
+                _advance_generation(path, withdrawals.canary_end_version)
 
-    def read_rollbacks(self) -> dict[int, int]:
-        return dict(_read_directory(self._directory / "rollbacks", tuple[int, int]).values())
+    def read_withdrawals(self, instance_id: int) -> Withdrawals:
+        """Return all that may be of that instance. An id of 0 matches every other."""
+        instance_ids = (0, instance_id) if instance_id else self._list_instance_ids()
+        items = list(map(self._read_instance, instance_ids))
+        rollbacks = tuple(rollback for item in items for rollback in item.rollbacks)
+        return Withdrawals(instance_id, rollbacks, max(item.canary_end_version for item in items))
 
-    def write_canary_end_version(self, version: int) -> None:
-        """No canary of a version before `version` may be served again."""
-        with self._lock_records():
-            _advance_generation(self._directory / "canary-end-version", version)
+    def _read_instance(self, instance_id: int) -> Withdrawals:
+        directory = self._get_instance_directory(instance_id)
+        rollbacks = tuple(_read_directory(directory / "rollbacks", tuple[int, int]).values())
+        end_version = read_record(directory / "canary-end-version", int) or 0
+        return Withdrawals(instance_id, rollbacks, end_version)
 
-    def read_canary_end_version(self) -> int:
-        return read_record(self._directory / "canary-end-version", int) or 0
+    def _list_instance_ids(self) -> list[int]:
+        names = (path.name for path in self._directory.glob("instances/*"))
+        return [*(int(name) for name in names if name.isdecimal()), 0]
+
+    def _get_instance_directory(self, instance_id: int) -> Path:
+        return self._directory / "instances" / str(instance_id) if instance_id else self._directory
+
+    def write_withdrawal_intent(self, intent: WithdrawalIntent) -> str:
+        """Return its name."""
+        _write_json(self._intent_directory / (name := secrets.token_hex(8)), intent)
+        return name
+
+    def read_withdrawal_intents(self) -> dict[str, WithdrawalIntent]:
+        intents = _read_directory(self._intent_directory, WithdrawalIntent)
+        return {name: intent for name, intent in intents.items() if intent}  # unless just removed
+
+    def remove_withdrawal_intent(self, name: str) -> None:
+        (self._intent_directory / name).unlink(missing_ok=True)
+        sync_directory(self._intent_directory)
 
     def write_small_steps(self, is_shared: bool) -> None:
         _write_json(self._directory / "shares-small-steps", is_shared)

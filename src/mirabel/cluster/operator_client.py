@@ -19,7 +19,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.change_records import ChangeRecords, WithdrawalIntent
 from mirabel.cluster.coordinator_configs import read_coordinator_configs, sign_with_promoted_key
 from mirabel.cluster.intents import Intent, IntentLog
 from mirabel.cluster.layout import FleetLayout
@@ -55,6 +55,8 @@ from mirabel.wire.operator import (
     SmallStepsState,
     parse_tags,
 )
+from mirabel.wire.publishing import Publication
+from mirabel.wire.withdrawals import Withdrawals
 
 logger = logging.getLogger(__name__)
 
@@ -94,6 +96,10 @@ class CredentialRefusedError(ReplicaUnavailableError):
 
 class CommandNotSentError(OperationError):
     """The command failed before its first POST, so it cannot take effect."""
+
+
+class RequestRefusedError(OperationError):
+    """A replica answered with a status below 500, other than 401."""
 
 
 class _Reply(NamedTuple):
@@ -269,10 +275,10 @@ class OperatorClient:
         return True
 
     def freeze_fleet(self) -> FleetState:
-        return self._call("POST", "/v1/admin/freeze", FleetState)
+        return self.record_state(self._call("POST", "/v1/admin/freeze", FleetState))
 
     def resume_fleet(self) -> FleetState:
-        return self._call("POST", "/v1/admin/resume", FleetState)
+        return self.record_state(self._call("POST", "/v1/admin/resume", FleetState))
 
     def read_small_steps(self) -> SmallStepsState:
         return self._call("GET", "/v1/small-steps", SmallStepsState)
@@ -296,20 +302,83 @@ class OperatorClient:
     ) -> FleetState:
         query = ["accept_small_steps=true"] * accept_small_steps + ["force=true"] * force
         path = f"/v1/admin/rollback/{version}?{'&'.join(query)}".rstrip("?")
-        reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
-        state = msgspec.json.decode(reply, type=FleetState)
-        with warn_if_unrecorded("the models"):
-            # A round may have been committed before the reply.
-            rollback_version = state.model.command_version or state.model.version
-            self._records.write_rollback(rollback_version, version)
-        self.record_canary_end(state.model)
+        with self._send_withdrawal(path, target_version=version) as reply:
+            return self._record_own_withdrawal(msgspec.json.decode(reply, type=FleetState), version)
+
+    def abort_rollout(self) -> FleetState:
+        with self._send_withdrawal("/v1/admin/rollout/abort") as reply:
+            return self._record_own_withdrawal(msgspec.json.decode(reply, type=FleetState))
+
+    @contextlib.contextmanager
+    def _send_withdrawal(
+        self, path: str, body: bytes | None = None, target_version: int | None = None
+    ) -> Iterator[bytes]:
+        """Yield the reply, which the block records. With no reply, the command's intent remains."""
+        names: list[str] = []
+
+        def write_intent(revision: int) -> None:
+            intent = WithdrawalIntent(revision, target_version, time.time())
+            with contextlib.suppress(OSError):  # the record of the reply warns
+                names.append(self._records.write_withdrawal_intent(intent))
+
+        def remove_intent() -> None:
+            with contextlib.suppress(OSError):
+                for name in names:
+                    self._records.remove_withdrawal_intent(name)
+
+        try:
+            reply = self._send_retried("POST", path, body, REPLY_TIMEOUT_S, None, write_intent)
+        except RequestRefusedError:
+            remove_intent()
+            # An earlier attempt or command, or the dashboard, may have withdrawn the model.
+            with contextlib.suppress(OperationError):
+                self.record_statuses(self.get_statuses().values())
+            raise
+        yield reply
+        remove_intent()
+        self.resolve_intents()
+
+    def _record_own_withdrawal(
+        self, state: FleetState, target_version: int | None = None
+    ) -> FleetState:
+        """A replica before 0.8.0 lists no withdrawal, so its reply's model stands for this one."""
+        model, withdrawals = state.model, state.withdrawals
+        if not withdrawals.instance_id:
+            withdrawals = withdrawals.end_canaries(model.canary_version)
+            if target_version:  # a round may have been committed before the reply
+                version = model.command_version or model.version
+                withdrawals = withdrawals.add_rollback(version, target_version)
+        self.record_withdrawals(withdrawals, state.command_count)
         return state
 
-    def record_canary_end(self, model: ModelPointer) -> None:
-        """Keep every canary before that of `model`, if it has one, out of a later restore."""
-        versions = (item.created_version for item in model.variants if item.canary)
-        with warn_if_unrecorded("the canary"):
-            self._records.write_canary_end_version(next(versions, model.version))
+    def record_state(self, state: FleetState) -> FleetState:
+        """Return `state`, once its withdrawals are recorded."""
+        self.record_withdrawals(state.withdrawals, state.command_count)
+        return state
+
+    def record_statuses(self, statuses: Iterable[ReplicaStatus | ReplicaUnavailableError]) -> None:
+        states = [x.fleet for x in statuses if isinstance(x, ReplicaStatus) and x.fleet]
+        if states:
+            self.record_state(max(states, key=lambda state: state.command_count))
+
+    def record_withdrawals(
+        self, withdrawals: Withdrawals, command_count: int, is_current: bool = False
+    ) -> None:
+        """Copy the fleet's record, whoever made the withdrawals, and resolve the intents in it.
+
+        `is_current` states that a majority has just confirmed `command_count`.
+        """
+        with warn_if_unrecorded("the models"), contextlib.suppress(InputError):
+            self._records.write_withdrawals(withdrawals)
+            targets = {target for _, target in withdrawals.rollbacks}
+            for name, intent in self._records.read_withdrawal_intents().items():
+                # With no `instance_id`, an older replica may have run the command unlisted.
+                is_listed = bool(withdrawals.instance_id) or intent.target_version in targets
+                is_expired = is_current and time.time() > intent.time_s + REPLY_TIMEOUT_S
+                if (command_count > intent.revision and is_listed) or (
+                    command_count == intent.revision and is_expired
+                ):
+                    self._records.remove_withdrawal_intent(name)
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""
@@ -327,14 +396,15 @@ class OperatorClient:
     def revoke_box(self, box_id: str) -> None:
         self._change_box("revoke", box_id, ())
 
-    def publish_content(self, content: bytes, query: str) -> bytes:
-        """Return the encoded `Publication`."""
-        path = f"/v1/admin/publish?record=true&{query}"
-        reply = self.send_with_failover("POST", path, content, REPLY_TIMEOUT_S)
-        result, tasks = msgspec.json.decode(reply, type=tuple[msgspec.Raw, tuple[TaskSpec, ...]])
+    def publish_content(self, content: bytes, query: str) -> Publication:
+        with self._send_withdrawal(f"/v1/admin/publish?record=true&{query}", content) as reply:
+            result, tasks = msgspec.json.decode(
+                reply, type=tuple[Publication, tuple[TaskSpec, ...]]
+            )
+            self._record_own_withdrawal(result.fleet)
         with warn_if_unrecorded("the tasks and classes"):
             self._records.write_tasks(tasks)
-        return bytes(result)
+        return result
 
     def _change_box(self, action: str, box_id: str, tags: Sequence[str]) -> bytes:
         parse_tags(tags)
@@ -389,7 +459,9 @@ class OperatorClient:
         body: bytes | None = None,
         reply_timeout_s: float | None = None,
         retry_timeout_s: float | None = None,
+        on_revision: Callable[[int], None] | None = None,
     ) -> bytes:
+        """`on_revision` is called before the first attempt of a POST."""
         timeout_s = self._timeout_s if retry_timeout_s is None else retry_timeout_s
         read_timeout_s = _READ_TIMEOUT_S / 2
 
@@ -406,6 +478,8 @@ class OperatorClient:
             reply = self._retry_replicas(read_reply, timeout_s)
         except OperationError as error:
             raise CommandNotSentError(str(error)) from None
+        if on_revision:
+            on_revision(int(reply.body))
         query = f"revision={int(reply.body)}&command={secrets.randbits(COMMAND_ID_BITS)}"
         command_path = f"{path}{'&' if '?' in path else '?'}{query}"
         unused_replies = {reply.url: reply}
@@ -585,7 +659,7 @@ def _convert_errors(url: str) -> Iterator[None]:
         if error.code == http.client.UNAUTHORIZED:
             raise CredentialRefusedError(message, request_sent=True) from None
         if error.code < 500:
-            raise OperationError(message) from None
+            raise RequestRefusedError(message) from None
         raise ReplicaUnavailableError(message, request_sent=True) from None
     except urllib.error.URLError as error:
         # Unlike a refusal, a timeout may come from a link that stalls, so it is retried.

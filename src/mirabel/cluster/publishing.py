@@ -50,25 +50,23 @@ def publish_model(
         query += f"&{urlencode({'canary': canary_tag})}"
     if stages is not None:
         query += f"&{urlencode({'stages': stages})}"
-    publication = msgspec.json.decode(client.publish_content(content, query), type=Publication)
-    client.record_canary_end(publication.fleet.model)
-    return publication
+    return client.publish_content(content, query)
 
 
 def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
     print_step("Measuring the canary on the gate's data")
     path = f"/v1/admin/promote?force={str(force).lower()}"
-    return msgspec.json.decode(
-        client.send_with_failover("POST", path, None, REPLY_TIMEOUT_S), type=Publication
-    )
+    reply = client.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
+    publication = msgspec.json.decode(reply, type=Publication)
+    client.record_state(publication.fleet)
+    return publication
 
 
 def change_rollout(client: OperatorClient, action: Literal["advance", "abort"]) -> FleetState:
-    reply = client.send_with_failover("POST", f"/v1/admin/rollout/{action}", None, REPLY_TIMEOUT_S)
-    state = msgspec.json.decode(reply, type=FleetState)
     if action == "abort":
-        client.record_canary_end(state.model)
-    return state
+        return client.abort_rollout()
+    reply = client.send_with_failover("POST", "/v1/admin/rollout/advance", None, REPLY_TIMEOUT_S)
+    return client.record_state(msgspec.json.decode(reply, type=FleetState))
 
 
 def replace_gate_data(

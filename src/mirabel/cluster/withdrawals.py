@@ -9,11 +9,28 @@ from msgspec.structs import replace
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.publishing import end_rollout, remove_canary
-from mirabel.coordinator.protocol.records import StoredVersion, VersionDetails
+from mirabel.coordinator.protocol.records import Head, StoredVersion, VersionDetails
 from mirabel.coordinator.storage.backup import BackupIndex, BackupReader
 from mirabel.wire.rollouts import SUSPENSION_REASON
+from mirabel.wire.withdrawals import Withdrawals
 
 logger = logging.getLogger(__name__)
+
+
+def adopt_intents(records: ChangeRecords, head: Head, first_version: int) -> None:
+    """Record each unanswered command that may have followed `head` as one of `first_version`."""
+    intents = records.read_withdrawal_intents()
+    for name, intent in sorted(intents.items(), key=lambda item: item[1].time_s):
+        if intent.revision < head.command_count:
+            continue
+        withdrawals = Withdrawals(head.withdrawals.instance_id)
+        if target := intent.target_version:
+            logger.warning("`rollback %d` got no reply, so the restore repeats it", target)
+            records.write_withdrawals(withdrawals.add_rollback(first_version, target))
+        else:
+            logger.warning("A `rollout abort` or `publish` got no reply, so any canary ends")
+            records.write_withdrawals(withdrawals.end_canaries(first_version))
+        records.remove_withdrawal_intent(name)
 
 
 def apply_withdrawals(
@@ -21,7 +38,8 @@ def apply_withdrawals(
 ) -> BackupIndex:
     """Change only the head, so that `rollback` can still reach every version of the backup."""
     saved = current = index.head.current
-    if target := find_rollback_target(records.read_rollbacks(), saved.version):
+    withdrawals = records.read_withdrawals(index.head.withdrawals.instance_id)
+    if target := find_rollback_target(dict(withdrawals.rollbacks), saved.version):
         first, *others = index.catalog.versions
         current = next((item for item in reversed(others) if item.version <= target), first)
     if current.version != saved.version:
@@ -35,7 +53,7 @@ def apply_withdrawals(
     canary_version = _find_canary_version(current)
     if canary_version and (
         canary_version != _find_canary_version(saved)
-        or saved.version < records.read_canary_end_version()
+        or saved.version < withdrawals.canary_end_version
     ):
         logger.warning("The canary of version %d has ended, so it is not restored", canary_version)
         current = replace(current, variants=tuple(x for x in current.variants if not x.canary_tag))
@@ -59,7 +77,7 @@ def apply_withdrawals(
 
 
 def _suspend_rollout(index: BackupIndex) -> BackupIndex:
-    """No directory records that a rollout withdrew itself, so it restarts with a stage of 0%.
+    """A rollout may have withdrawn itself unseen, so it restarts with a stage of 0%.
 
     A replica of any release resumes the saved stage at the next `rollout advance`.
     """

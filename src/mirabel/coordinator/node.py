@@ -293,6 +293,8 @@ class Node:
             head.current.pointer,
             is_shared,
             head.rollout,
+            head.withdrawals,
+            head.command_count,
         )
 
     def get_status(self) -> ReplicaStatus:

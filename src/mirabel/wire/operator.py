@@ -45,6 +45,7 @@ from mirabel.common.errors import InputError
 from mirabel.common.structs import Message, NonNegativeInt, PrintableText
 from mirabel.wire.boxes import CameraState, LoadFailure, ModelPointer
 from mirabel.wire.rollouts import CanaryStatus, Rollout
+from mirabel.wire.withdrawals import Withdrawals
 
 COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
 KEYS_PATH = "/v1/replica/keys"
@@ -76,6 +77,8 @@ class FleetState(Message, frozen=True):
     model: ModelPointer
     shares_small_steps: bool = False
     rollout: Rollout | None = None  # one that has ended stays until the next change of models
+    withdrawals: Withdrawals = Withdrawals()
+    command_count: int = 0  # the revision of the next command, since 0.8.0
 
 
 class SmallStepsState(Message, frozen=True):

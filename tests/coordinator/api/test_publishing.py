@@ -151,8 +151,7 @@ async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(rep
     await restore_replica(replica, tmp_path / "backup.zip", 1000)
     assert (await read_directive(replica, "north-1")).model.assigned_variant is None
     # Without the records of the rollback, the backup's canary returns to its tag.
-    shutil.rmtree(replica.layout.operator_config_file.with_name("rollbacks"))
-    replica.layout.operator_config_file.with_name("canary-end-version").unlink()
+    shutil.rmtree(replica.layout.operator_config_file.with_name("instances"))
     await restore_replica(replica, tmp_path / "backup.zip", 2000)
     assert (await read_directive(replica, "north-1")).model.assigned_variant == 1
 

@@ -9,13 +9,17 @@ from unittest.mock import AsyncMock
 import pytest
 
 from mirabel.cluster.backups import import_records, prepare_restore, write_backup
-from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.change_records import ChangeRecords, WithdrawalIntent
 from mirabel.cluster.coordinator_configs import read_coordinator_configs
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.publishing import change_rollout
 from mirabel.cluster.withdrawals import find_rollback_target
+from mirabel.common.errors import OperationError
+from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.wire.withdrawals import Withdrawals
 from tests.coordinator.api.test_publishing import (
     commit_updates,
     create_three_updates,
@@ -142,8 +146,8 @@ async def test_restore_repeats_no_withdrawal_of_an_earlier_drill(replica, tmp_pa
     for version in (first_version, first_version + (50 if backup_index == 2 else 200)):
         shutil.rmtree(config.data_dir, ignore_errors=True)
         prepare_restore(other, path, version)
-    records.write_rollback(first_version + 1, 1)
-    records.write_canary_end_version(first_version + 1)
+    records.write_withdrawals(Withdrawals(0, ((first_version + 1, 1),), first_version + 1))
+    records.write_withdrawal_intent(WithdrawalIntent(first_version, 1, time.time()))
     import_records(replica.layout, other, path)
     model = (await restore_and_resume(replica, path, first_version + 300)).model
     assert (model.digest, len(model.variants)) == (expected.digest, 1)
@@ -193,3 +197,113 @@ async def test_restored_rollout_has_no_box_until_the_operator_resumes_its_stage(
         assert await boxes.send_reports() == set()
     await run_command(replica, "rollout", "advance")
     assert await boxes.send_reports() == member_ids
+
+
+async def publish_bad_model(replica, is_canary):
+    """Return a later backup, the command that withdraws the model, and the good models' digests."""
+    good = (await asyncio.to_thread(replica.operator.resume_fleet)).model.digest
+    options = ("--canary", "group=a") * is_canary
+    await run_command(replica, "publish", write_model(replica, "next")[1], *options)
+    operator = replica.operator
+
+    def withdraw_model():
+        return change_rollout(operator, "abort") if is_canary else operator.roll_back(1)
+
+    return await save_backup(replica), withdraw_model, {good}
+
+
+async def list_restored_digests(replica, path, first_version=None):
+    model = (await restore_and_resume(replica, path, first_version)).model
+    return {item.digest for item in model.models.values()}
+
+
+async def interrupt_command(monkeypatch, command, has_effect):
+    send_command = OperatorClient._send_command
+
+    def lose_reply(*arguments):
+        if has_effect:
+            send_command(*arguments)
+        raise OperationError("the link is down")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(OperatorClient, "_send_command", lose_reply)
+        with pytest.raises(OperationError, match="link is down"):
+            await asyncio.to_thread(command)
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+@pytest.mark.parametrize("is_status_read", [False, True])
+async def test_restore_repeats_a_withdrawal_whose_reply_was_lost(
+    replica, monkeypatch, is_canary, is_status_read
+):
+    path, command, expected = await publish_bad_model(replica, is_canary)
+    await interrupt_command(monkeypatch, command, has_effect=True)
+    if is_status_read:
+        await run_command(replica, "status")
+        assert not ChangeRecords(replica.operator.config_file).read_withdrawal_intents()
+    for first_version in (1000, 2000):
+        assert await list_restored_digests(replica, path, first_version) == expected
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+@pytest.mark.parametrize("proof", ["command", "backup"])
+async def test_restore_repeats_no_withdrawal_that_is_known_to_have_failed(
+    replica, monkeypatch, is_canary, proof
+):
+    path, command, good_digests = await publish_bad_model(replica, is_canary)
+    await interrupt_command(monkeypatch, command, has_effect=False)
+    if proof == "command":
+        await run_command(replica, "freeze")
+    else:
+        monkeypatch.setattr("mirabel.cluster.operator_client.REPLY_TIMEOUT_S", 0.0)
+        await save_backup(replica)
+    assert await list_restored_digests(replica, path) != good_digests
+
+
+async def test_restore_repeats_no_refused_command(replica):
+    path, _, _ = await publish_bad_model(replica, is_canary=True)
+    with pytest.raises(OperationError):
+        await asyncio.to_thread(replica.operator.publish_content, b"no model", "force=true")
+    assert len(await list_restored_digests(replica, path)) == 2
+
+
+@pytest.mark.parametrize(
+    ("route", "command"),
+    [(x, y) for x in ("rollback/1", "rollout/abort") for y in ("status", "freeze", "backup")]
+    + [("rollout/abort", "abort")],
+)
+async def test_later_command_records_a_withdrawal_of_the_dashboard(
+    replica, tmp_path, route, command
+):
+    path, withdraw_model, expected = await publish_bad_model(replica, route == "rollout/abort")
+    await asyncio.to_thread(replica.operator.send_with_failover, "POST", f"/v1/admin/{route}")
+    await commit_round(replica)
+    if command == "abort":
+        with pytest.raises(OperationError, match="has no canary"):
+            await asyncio.to_thread(withdraw_model)
+    elif command == "backup":
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "later.zip")
+    else:
+        await run_command(replica, command)
+    assert await list_restored_digests(replica, path) == expected
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+async def test_withdrawal_of_an_earlier_fleet_does_not_change_a_restore(replica, is_canary):
+    _, withdraw_model, _ = await publish_bad_model(replica, is_canary)
+    await asyncio.to_thread(withdraw_model)
+    await replica.stop_and_delete_data()
+    bootstrap_replica(replica.config)
+    await replica.start()
+    path, withdraw_model, good_digests = await publish_bad_model(replica, is_canary)
+    assert await list_restored_digests(replica, path, 1000) != good_digests
+    await asyncio.to_thread(withdraw_model)  # the restored fleet is the same instance
+    assert await list_restored_digests(replica, path, 2000) == good_digests
+
+
+async def test_rollback_is_named_in_every_later_pointer(replica):
+    await commit_round(replica)
+    await run_command(replica, "rollback", "1")
+    await commit_round(replica)
+    await run_command(replica, "publish", write_model(replica, "next")[1])
+    assert (await read_directive(replica, "box-a")).model.rollback_version == 3

@@ -45,6 +45,7 @@ def show_status(
         summary = summarize_statuses(statuses := client.get_statuses())
     except OperationError as error:  # an interrupted `rotate operator` may be its cause
         raise OperationError("; ".join((str(error), *intent_warnings))) from None
+    client.record_statuses(statuses.values())
     summary.gateways = list_gateway_statuses(client, statuses.values()) if summary.fleet else ()
     summary.warnings += tuple(
         f"{item.id} is {item.state}; start it, or withdraw it with `mirabel revoke`"

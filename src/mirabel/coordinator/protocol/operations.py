@@ -78,6 +78,7 @@ class _NewVersion(NamedTuple):
     rollout: Rollout | None = None  # by default, the command aborts any that runs
     keeps_models: bool = False  # those of every box outside the canary
     rollback_target: int | None = None
+    is_promotion: bool = False
 
 
 def _allow_change(_: Assessment) -> None:
@@ -276,7 +277,9 @@ class Operations:
             reason = f"promote of variant {canary.variant}"
             new = _replace_models(reason, _remove_delta(canary), candidates[key])
             outcome = f"its model is version {head.current.version + 1}"
-            return new._replace(rollout=end_rollout(head.rollout, "completed", outcome))
+            return new._replace(
+                rollout=end_rollout(head.rollout, "completed", outcome), is_promotion=True
+            )
 
         await self._commit_version(precondition, check_change, plan_version)
 
@@ -397,8 +400,12 @@ class Operations:
             version = create_version(head, blobs, new.models, new.details)
             if not new.keeps_models:
                 version = replace(version, command_version=version.version)
+            withdrawals = head.withdrawals
             if new.rollback_target:
                 version = replace(version, rollback_version=version.version)
+                withdrawals = withdrawals.add_rollback(version.version, new.rollback_target)
+            if not new.is_promotion:
+                withdrawals = withdrawals.end_canaries(version.pointer.canary_version)
             catalog = catalog.add_version(version)
             await command_blobs.replicate_blobs(blobs)
             if (await committer.store.read_existing_head())[1] != revision:
@@ -417,9 +424,8 @@ class Operations:
             if candidate:
                 committed = _record_assessment(committed, candidate.assessment, new.canary_tag)
             reason = f"the operator's {skipped.reason} ended it"
-            head = replace(
-                head, rollout=new.rollout or end_rollout(head.rollout, "aborted", reason)
-            )
+            rollout = new.rollout or end_rollout(head.rollout, "aborted", reason)
+            head = replace(head, rollout=rollout, withdrawals=withdrawals)
             manifests, period_s = [skipped, committed], committer.round_period_s
             return await committer.commit_rounds(
                 head, revision, catalog, manifests, NewBlobs(head.round + 1), period_s

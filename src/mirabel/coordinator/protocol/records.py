@@ -19,6 +19,7 @@ from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import ModelPointer, VariantPointer
 from mirabel.wire.manifest import VariantRecord
 from mirabel.wire.rollouts import Rollout
+from mirabel.wire.withdrawals import Withdrawals
 
 HEAD_KEY = "head"
 
@@ -189,3 +190,4 @@ class Head(Message, frozen=True, kw_only=True):
     shares_small_steps: bool | None = None  # releases before 0.5.0 stored neither of these two
     has_earlier_small_steps: bool | None = None  # from before the setting's last change
     rollout: Rollout | None = None  # while it runs, `current` has a canary with `ROLLOUT_TAG`
+    withdrawals: Withdrawals = Withdrawals()

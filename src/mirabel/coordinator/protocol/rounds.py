@@ -39,6 +39,7 @@ from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.variants.lifecycle import record_rejections
+from mirabel.wire.withdrawals import Withdrawals
 
 SUM_ATTEMPT_COUNT_MAX = 3
 # An early round's variants wait this long for a slow gate. The stable model then takes no step.
@@ -83,6 +84,7 @@ class Rounds:
             remaining_s=self.committer.round_period_s,
             shares_small_steps=shares_small_steps,
             has_earlier_small_steps=False,
+            withdrawals=Withdrawals.create_instance(),
         )
         await self.committer.store.swap_head(0, head)
 

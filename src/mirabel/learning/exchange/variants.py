@@ -58,6 +58,11 @@ class ModelPointer(Message, frozen=True):
         stable = VariantPointer(STABLE, 0, self.digest, self.delta_base_digest)
         return {item.variant: item for item in (stable, *self.variants, *self.further_variants)}
 
+    @property
+    def canary_version(self) -> int:
+        """The version that published the canary, or else this one. Earlier canaries have ended."""
+        return next((x.created_version for x in self.variants if x.canary), self.version)
+
     def list_kept_variants(self, version: int) -> set[int]:
         """Return the numbers that mean the same variant as they did in `version`."""
         return {key for key, item in self.models.items() if item.created_version <= version}
