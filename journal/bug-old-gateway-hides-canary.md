@@ -18,4 +18,4 @@ replica that has not answered since this one started: that counts as older, and 
 last release. A gateway reports to every replica that it reaches, and is known by that.
 
 **Test:** `test_canary_among_the_further_variants_is_served_and_withdrawn`,
-`test_canary_takes_no_high_number_beside_an_older_gateway` and its counterpart for a replica.
+`test_canary_takes_no_high_number_beside_an_older_gateway` and its counterpart for an older or unknown replica.
