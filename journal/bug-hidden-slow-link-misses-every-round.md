@@ -9,7 +9,7 @@ A fleet of three then stopped committing. The gateway's case was a regression of
 The closer gave the last two boxes 2 s, also when a step needed them.
 
 **Fix.** An upload that ends after its round's end makes the waits count: up to a twelfth of the period, twice that if it missed the round, and doubling from there. Each later upload's
-elapsed time replaces that figure, so it stays while the link is slow, and is gone after one fast upload. Early rounds never raise it from zero, since their uploads are planned to end with them.
+elapsed time replaces that figure, so it stays while the link is slow, and is gone after one fast upload. Early rounds never change it, since their uploads are planned to end with them, and they use it only once a timely upload has confirmed it.
 The closer waits 10 s for uploads that give a group its third update.
 
 Recording the missed upload as one of the three measurements was rejected: it expires after three rounds, so every fourth would be missed again.

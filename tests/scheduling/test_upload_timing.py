@@ -51,3 +51,12 @@ def test_early_round_keeps_no_margin_for_a_failover(
     planner.record_upload(100_000, transfer_s, completed=True)
     schedule = planner.plan_upload(pacing_lead_s, 100_000, False, round_duration_s, is_awaited=True)
     assert schedule == pytest.approx(expected)
+
+
+def test_early_round_allows_for_waits_only_once_a_timely_upload_had_them():
+    planner, leads_s = UploadPlanner(120), []
+    planner.record_upload(100_000, 0.1, completed=True)
+    for is_late in (True, False):
+        planner.record_elapsed_time(100_000, 8.0, completed=True, is_late=is_late)
+        leads_s.append(planner.plan_upload(0, 100_000, False, 30, is_awaited=True).start_lead_s)
+    assert leads_s[0] < 1 < 8 < leads_s[1]

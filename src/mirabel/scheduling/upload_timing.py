@@ -60,6 +60,7 @@ class UploadPlanner:
         self._round_period_s = round_period_s
         self._uploads: deque[tuple[int, float]] = deque(maxlen=MEASUREMENT_COUNT)
         self._elapsed_s_per_byte = 0.0
+        self._is_elapsed_confirmed = False  # by an upload that was in time
         self._checkpoint_delays_s: deque[float] = deque(maxlen=MEASUREMENT_COUNT)
         self._recovery_durations_s = deque([0.0], maxlen=MEASUREMENT_COUNT)
 
@@ -84,6 +85,7 @@ class UploadPlanner:
         if not completed:
             duration_s = max(2 * duration_s * is_late, previous_s)
         self._elapsed_s_per_byte = duration_s / byte_count
+        self._is_elapsed_confirmed = completed and not is_late
 
     def record_checkpoint(self, delay_s: float, *, completed: bool) -> None:
         """Record the time from the stop to the final checkpoint, or to the upload without it."""
@@ -93,12 +95,14 @@ class UploadPlanner:
         """Record how long the agent took to encode a late trainer's step, or 0 if it need not."""
         self._recovery_durations_s.append(max(duration_s, 0.0))
 
-    def estimate_transfer_s(self, byte_count: int) -> float:
+    def estimate_transfer_s(self, byte_count: int, is_early: bool = False) -> float:
+        """One late upload must not shorten the training of an early round."""
         byte_count = max(byte_count, TRANSFER_BYTES_MIN)
         if not self._uploads:
             return min(byte_count / UNMEASURED_UPLINK_BYTES_PER_S, 0.1 * self._round_period_s)
         measured_s = max(duration_s * byte_count / size for size, duration_s in self._uploads)
-        return max(measured_s, self._elapsed_s_per_byte * byte_count)
+        has_waits = self._is_elapsed_confirmed or not is_early
+        return max(measured_s, has_waits * self._elapsed_s_per_byte * byte_count)
 
     def plan_upload(
         self,
@@ -120,7 +124,7 @@ class UploadPlanner:
         # would cost more training than falling back to the previous checkpoint.
         measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
         encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, duration_s / 8))
-        transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
+        transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count, is_awaited)
         if is_awaited:
             lead_s -= get_failover_s(period_s)
             lead_s *= min(duration_s / (FULLY_PACED_PERIOD_FRACTION * period_s), 1.0)

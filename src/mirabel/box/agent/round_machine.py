@@ -308,7 +308,7 @@ class RoundMachine:
         # A refusal, a link that is down or a repeat that sent nothing says nothing about the rate.
         if (is_accepted or outcome is UploadOutcome.TOO_LATE) and not self._was_accepted:
             self._planner.record_upload(len(upload.payload), duration_s, completed=is_accepted)
-            if interval_s is not None:
+            if interval_s is not None and math.isfinite(self._upload_due_time_s):
                 start_s, end_s = interval_s
                 is_late = start_s < self._upload_due_time_s < end_s
                 self._planner.record_elapsed_time(
