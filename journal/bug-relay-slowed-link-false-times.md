@@ -18,3 +18,6 @@ same bytes at the same times as a camera that has fallen to one. Likewise a link
 The link of `test_backlog_of_a_link_that_nearly_stalls_keeps_its_capture_times` is such a case, so that test and the expected failure of a lower frame rate cannot both pass.
 A real MJPEG camera that fell from 10 frames a second to one had 102 lines for 113 frames, against 122 for 123 in 0.5.0.
 A saturated link could often be guessed from the arrival of single bytes, but that gives no capture time, and would drop every frame of a camera that skips frames to fit its link.
+
+Reconnecting after 1.5 s of stale frames, in place of `--timeout`, was tried on real relays. The slowed camera then lacked 7 lines, not 10, and was still reconnected. A link that dipped to 5% for 4.5 s
+cost 166 frames, not 103, and a reconnection. It was not adopted.
