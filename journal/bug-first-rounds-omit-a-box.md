@@ -8,7 +8,7 @@
 
 | What happened | Why | Fix |
 | --- | --- | --- |
-| The second round rejected all three updates | One box lacks one of five classes, so it fitted its labels with frozen statistics, while two trained theirs. Statistics of two boxes may not be public, and the third box was then alone | The close folds those statistics into the scales, which all three trained. The outputs are the same. It does so only for three or four boxes on an existing variant, and bounds each box's part of the folded step |
+| The second round rejected all three updates | One box lacks one of five classes, so it fitted its labels with frozen statistics, while two trained theirs. Statistics of two boxes may not be public, and the third box was then alone | The close folds those statistics into the scales, which all three trained. The outputs are the same. It does so only for three or four boxes on an existing variant or a fork of one, and bounds each box's part of the folded step |
 | `trainer_late`, with labels | At night the stable model answers one class for every frame. Half of one box's frames have that class, which looks like [a crowd that loses its answers](bug-crowd-alignment.md), so its alignment was withheld | The box tries a withheld alignment on 16 to 32 labelled frames |
 | A box uploaded 342 bytes, and founded nothing | The agent recovered an early step on a few labels, while the trainer was awaiting its alignment | The trainer withdraws its snapshot while it awaits an alignment, and when a drift discards its steps |
 | The first commit came 1.8 s late, and the second up to 6 s | The quiet box's false alarm had ended, and its announcement stood until its next report | An alarmed box withdraws an announcement at once |
