@@ -7,7 +7,7 @@
 **Cause.** The targets were one linear fit over the rows of all tasks, so alignment moved that camera's statistics to those of all cameras together. The other tasks' heads, whose answers mean nothing on those frames, also set the class mix and the confidence.
 
 **Fix.** The fit also measures the offset of each task's rows. The trainer gets each frame with its camera's tasks, so a batch's target follows the cameras' real shares, also in a surge on one of them. Only the tasks that label the same rows
-count toward the mix and the confidence. The same run then erred on 13% against 31%. In one process, a small network had lost up to 68 points, and now loses none.
+count toward the mix and the confidence. The same run then erred on 13% against 31%. With a dominant class, a darker drift, or both, variants erred on 5 to 13% against 27 to 68%, and with one of three active cameras dimmed, on 28% against 60%. In one process, a small network had lost up to 68 points, and now loses none.
 
 **Format.** A further tensor, or further rows of this one, would break older boxes. A task's shares add up to 1, so the mean of its slopes is free, and the ridge left it at zero. It now holds the offset, and the intercept cancels it, so older boxes compute what they did.
 

@@ -31,7 +31,7 @@ Both tests then passed 8 runs of 8. They remain expected failures, since the cau
 
 **The labels that decide a doubt came too late.** Over half of one box's frames have the class that the stable model answers at night, so its alignment is withheld until 16 of its frames have labels. The agent passed labels on only at a tick, every 2.5 s,
 so the trainer had 7 frames, or an outdated 19, for the whole first round. The other two boxes got a private variant, and this one founded its own. An alarmed box that trains scales now passes labels on five times a tick while a shortened round
-awaits its update. That box missed the first round in 3 of 9 runs before, and in none of 10 after, two at a time on three cores. One of the 10 missed the limit, with 41%, for the last reason below.
+awaits its update. That box missed the first round in 3 of 9 runs before, and in none of 10 after, two at a time on three cores. One of the 10 missed the limit, with 41%, although all three boxes trained in both rounds. Four later runs met it, as did four without labels.
 
 **Open.**
 

@@ -112,6 +112,8 @@ With the warm-up, a fit is as good as a stream's training in these short rounds.
 Pooled label counts could compare a variant with the stable model. But alignment's worst loss was 2.4 points. If the two models differ on 15% of the labels, a paired test
 needs about 1,000 labels to show that, and 200 already train the variant past the stable model.
 
+Nor can a box's own labels check its fit. If two models differ on a tenth of 200 held-out labels, their paired difference has a standard error of 2.2 points. That exceeds both the worst loss, 1.7, and the mean gain, 1.5 to 2.1.
+
 ## Retries
 
 Labels wait on their box until three boxes make a step, so a lone label was uploaded in every round. After eight attempts with no new label, a box now retries in every seventh round.
