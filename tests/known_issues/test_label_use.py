@@ -22,9 +22,9 @@ async def test_box_that_cannot_load_the_current_format_serves_after_a_reboot(box
     assert box.get_version() == 1
 
 
-@mark_known_issue("with one clock, a short stop cannot be told from a clock in local time")
-def test_parked_box_with_no_coverage_expires_its_frames_on_time(tmp_path, monkeypatch):
-    store, clock = reboot_with_no_coverage(tmp_path, monkeypatch, 86_400 + 3600)
+@mark_known_issue("with one clock, a long stop cannot be told from a clock that is fast")
+def test_parked_box_with_no_coverage_expires_its_frames(tmp_path, monkeypatch):
+    store, clock = reboot_with_no_coverage(tmp_path, monkeypatch, 2 * 86_400)
     clock.advance(600)
     store.delete_expired()
     assert list_kept_numbers(store, 1) == []

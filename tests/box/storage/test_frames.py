@@ -532,19 +532,16 @@ def reboot_with_no_coverage(directory, monkeypatch, step_s, **settings):
     return open_store(directory, clock, **settings), clock
 
 
-def test_parked_box_with_no_coverage_expires_its_frames(tmp_path, monkeypatch):
-    store, clock = reboot_with_no_coverage(tmp_path, monkeypatch, 2 * 86_400)
-    for duration_s, expected in ((599, [0]), (1, [])):
-        clock.advance(duration_s)
-        store.delete_expired()
-        assert list_kept_numbers(store, 1) == expected
-    assert store.count_bytes() == 0
-
-
 @pytest.mark.parametrize(
     ("boot_step_s", "later_step_s"),
-    [(13 * 3600, 0), (400 * 86_400, 0), (60, 2 * 86_400), (2 * 86_400, -2 * 86_400)],
-    ids=["local time", "corrupt", "set forward later", "corrected"],
+    [
+        pytest.param(13 * 3600, 0, id="local time"),
+        pytest.param(2 * 86_400, 0, id="wrong day"),
+        pytest.param(31 * 86_400, 0, id="wrong month"),
+        pytest.param(400 * 86_400, 0, id="corrupt"),
+        pytest.param(60, 2 * 86_400, id="set forward later"),
+        pytest.param(2 * 86_400, -2 * 86_400, id="corrected"),
+    ],
 )
 def test_wrong_clock_after_a_reboot_deletes_no_frame(
     tmp_path, monkeypatch, boot_step_s, later_step_s

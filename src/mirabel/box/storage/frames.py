@@ -6,7 +6,6 @@ is an uptime, so a boot continues from the greatest.
 
 Only wall clocks measure the time for which the box was off. Of the box's and a coordinator's, the
 later one dates a segment and the earlier one expires it, so one wrong clock deletes nothing.
-Only a machine that has booted with no coverage goes by its own clock, late and within limits.
 """
 
 import contextlib
@@ -50,9 +49,6 @@ _BOOT_SEGMENT_COUNT_MAX = 128  # from this many segments on, a boot may continue
 _GROUP_BYTES_MAX = 64 << 10  # of requests that share an append
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
-# With no coordinator's clock, a boot waits this long for one. It then allows for a clock in local
-# time, and takes a longer stop than the last value for a corrupt clock.
-_COVERAGE_TIMEOUT_S, _TIME_ZONE_OFFSET_MAX_S, _STOP_DURATION_MAX_S = 600.0, 14 * 3600, 90 * 86_400
 _RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a failure may be slow
 _UPTIME_SUFFIX = ".uptime"  # of an empty file, which can be renamed on a full disk
 _UPTIME_INTERVAL_S = 10.0  # a crash loses this much uptime
@@ -136,7 +132,6 @@ class FrameStore:
                 self._saved_time_s = self._uptime_path.stat().st_mtime
         suffixes = self._uptime_path.suffixes if self._uptime_path else []
         self._has_rebooted = len(suffixes) == 2 and suffixes[0] != f".{self._boot_id}"
-        self._opened_at_s, self._opened_time_s = now_s, read_wall_clock()
         self._allowed_bytes = _BURST_S * settings.write_bytes_per_s_max
         self.stored_count = self.skipped_count = 0  # requests
         self._segments = _list_segments(paths)
@@ -223,7 +218,7 @@ class FrameStore:
         self._append_records(self._get_open_segment(), marks, b"")
 
     def delete_expired(self) -> None:
-        """Delete the segments whose age is `expiry_s`, by the wall clocks or by the uptime."""
+        """Delete the segments whose age is `expiry_s`, by both wall clocks or by the uptime."""
         self._follow_wall_clock()
         for segment in list(filter(self._is_expired, self._segments)):
             self._delete_segment(segment)
@@ -282,22 +277,11 @@ class FrameStore:
 
     def _get_age_s(self, segment: Segment) -> float:
         uptime_age_s = round(self._read_uptime() - segment.started_at_uptime_s, 3)
-        if not segment.uses_wall_clock:
+        if not segment.uses_wall_clock or (now_s := self._read_coordinator_clock()) is None:
             return uptime_age_s
-        if (now_s := self._read_coordinator_clock()) is None:
-            return max(uptime_age_s, self._estimate_time_s() - segment.started_at_s)
         if SET_CLOCK_MIN_S <= (box_time_s := self._read_wall_clock()) < now_s:
             now_s = box_time_s
         return max(uptime_age_s, now_s - segment.started_at_s)
-
-    def _estimate_time_s(self) -> float:
-        """Return the earliest time that the box's clock alone makes credible."""
-        open_duration_s = self._read_uptime() - self._opened_at_s
-        is_plausible = self._opened_time_s - self._saved_time_s < _STOP_DURATION_MAX_S
-        if not (self._has_rebooted and is_plausible) or open_duration_s < _COVERAGE_TIMEOUT_S:
-            return -math.inf
-        time_s = min(self._read_wall_clock(), self._opened_time_s + open_duration_s)
-        return time_s - _TIME_ZONE_OFFSET_MAX_S
 
     def _read_later_clock(self) -> float:
         """Return the uptime, which is like an unset clock, if the only clock may be behind."""
