@@ -21,6 +21,5 @@ by the difference of two totals. Undone entries are kept, since a second restore
 
 **Limits.** A backup from before the oldest of the 1,024 entries makes the whole log unused, which the box logs as `label_use_unknown`.
 So does one before the last 64 KiB of exceptions, from that entry's first unused label on. A box of an earlier release starts with one entry, for its stored update.
-The totals are the updates' own counts, which a cohort's box lowers after a restart, so the report of evicted labels can then be too low.
 
 **Test.** `tests/box/agent/test_label_restores.py`: random sequences of backups, restores and reboots, and a fault at each write of the rewind.

@@ -4,8 +4,11 @@ import random
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from mirabel.box.agent.invitation import Invitation
 from mirabel.box.storage import update_history
+from mirabel.learning.exchange.updates import read_record
 from mirabel.wire.boxes import UploadStatus
 from tests.box.agent.test_label_faults import FAULTS, count_labels
 from tests.support.label_life import run_faulty_box
@@ -93,6 +96,46 @@ def test_undone_labels_that_the_log_has_evicted_are_reported(tmp_path):
 
     judge = run_faulty_box(tmp_path, run_history, log_bytes_max=1 << 13)
     assert 0 < judge.count_reported_labels() == 108 - len(judge.counted) < 96
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_box_of_a_cohort_reports_every_undone_label_that_it_evicted(tmp_path, monkeypatch, reboots):
+    """Its updates count only a tenth of the labels that waited a round for an invitation."""
+
+    def submit_update(invitation, payload, has_labels, original=Invitation.submit_update):
+        record = read_record(payload)
+        records[record.base_version] = record
+        return original(invitation, payload, has_labels)
+
+    def create_directive(directive):
+        thresholds = dict.fromkeys(range(4), 1e12) if is_uninvited[0] else {}
+        return replace(
+            directive, guidance=replace(directive.guidance, cohort_thresholds=thresholds)
+        )
+
+    async def run_history(box):
+        original = box.coordinators.create_directive
+        box.coordinators.create_directive = lambda: create_directive(original())
+        await count_labels(box)
+        backup = take_backup(box)
+        for _ in range(12):
+            is_uninvited[0] = True
+            await box.post_labels(8)
+            await box.run_round()
+            is_uninvited[0] = False
+            await box.run_round()
+            if reboots:  # before the verdict
+                await box.boot()
+        assert box.coordinators.counted.sum() < len(box.judge.counted) / 2
+        restore_backup(box, backup)
+
+    records, is_uninvited = {}, [False]
+    monkeypatch.setattr(Invitation, "submit_update", submit_update)
+    monkeypatch.setattr(  # the judge needs the trainer's counts
+        "tests.support.label_life.read_record", lambda x: records[read_record(x).base_version]
+    )
+    judge = run_faulty_box(tmp_path, run_history, log_bytes_max=1 << 13)
+    assert 0 < judge.count_reported_labels() == 108 - len(judge.counted)
 
 
 def test_backup_before_the_oldest_record_repeats_labels_and_says_so(tmp_path, monkeypatch):

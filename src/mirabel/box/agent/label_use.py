@@ -56,6 +56,8 @@ class LabelUseChecker:
         self._index, self._stored_round = LabelIndex(context.config.data_dir), machine.key.round
         self._start_position = pack_position(find_log_end(context.config.data_dir))
         self._may_be_old_disk = self._has_earlier_labels(machine.used_labels)
+        # Of the stored update. In a cohort, its own counts are lower.
+        self._label_count = self._index.count_labels(machine.used_labels, machine.next_used_labels)
 
     def accept_command_version(self, command_version: int) -> None:
         """Call this after the machine has accepted each directive."""
@@ -64,12 +66,14 @@ class LabelUseChecker:
 
     def accept_verdict(self, upload: Upload, previous: UsedLabels) -> None:
         """Call this after the machine has accepted it. `previous` were its used labels before."""
-        self._history.add_update(upload, _count_labels(upload), previous, self._machine.used_labels)
+        label_count = max(self._label_count, _count_labels(upload))  # the index may lack some
+        self._history.add_update(upload, label_count, previous, self._machine.used_labels)
         self._start_check()
 
     def prepare_update(self, payload: Bytes, labels: LabelOutcomes) -> Bytes:
         """On the disk thread, return what to store in place of `payload`. Raise `OSError`."""
         self._history.save_changes()
+        self._label_count = self._index.count_labels(*labels)
         if marks := self._index.create_marks(*labels):
             with contextlib.suppress(*_PAYLOAD_ERRORS):
                 return replace_record(payload, label_marks=marks)

@@ -13,6 +13,8 @@ import struct
 from collections.abc import Iterable
 from pathlib import Path
 
+import numpy as np
+
 from mirabel.box.storage.label_segments import get_segment_range, list_log_files
 from mirabel.common.files import sync_directory
 from mirabel.learning.exchange.updates import LABEL_MARK_COUNT_MAX, LabelMark
@@ -71,6 +73,12 @@ class LabelIndex:
                     if start < (end := first + offset) <= min(stop, last):
                         positions += range(end + 1 - row_count, end + 1)
         return positions
+
+    def count_labels(self, previous: UsedLabels, used: UsedLabels) -> int:
+        """Count those that `used` has and `previous` lacks."""
+        start = previous.get_first_unused_position() - 1
+        positions = np.array(self.list_positions(start, POSITION_MAX), np.int64)
+        return int((previous.find_unused(positions) & ~used.find_unused(positions)).sum())
 
     def create_marks(self, previous: UsedLabels, used: UsedLabels) -> tuple[LabelMark, ...]:
         """Describe the segments that the first unused position passes, from `previous` on."""
