@@ -17,7 +17,7 @@ and a clock that gained two days while the machine was off leave the same files 
 
 **A second attempt, also undone.** It took the box's clock alone only after a change of the kernel's boot id, 10 minutes with no coverage,
 14 hours past the expiry, and for a stop of under 90 days. An independent review (a model) rebooted a real box with a clock two days fast
-and the default `expiry_s`. All 100 frames were gone at an age of 11 minutes, and their labels were `unknown`. A box with the right clock kept its own.
+and the default `expiry_s`. All 100 frames were gone at an age of 623 s, and their labels were `unknown`. A box with the right clock kept its own.
 A reboot is when a hardware clock's error appears, so the boot id excludes few wrong clocks. The gain was small too: after a weekend the frames
 are already a day overdue, and the rule deleted them earlier only by the rest of that boot's outage.
 

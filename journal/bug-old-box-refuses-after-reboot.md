@@ -16,5 +16,6 @@ them, which is `version_floor_file`. A rollback, or upgrading the box, ends the 
 The coordinators' store is such storage too. If a box had to get its highest format recorded there before it first served that format,
 a box with no such record could safely serve its last version. That is one write for each box and format, and can wait until a second format exists.
 Such a box would also have to download the newest version in a format that it loads, since its disk may be older than that. Neither helps a box that is already released.
+Every release since 0.5.0 loads the newest format, 4, so today only a box of 0.4.0 or earlier can be too old.
 
 **Test.** `tests/box/agent/test_model_versions.py::test_box_that_cannot_load_the_current_version_refuses_after_a_reboot`.

@@ -12,5 +12,6 @@ acknowledged report. The next boot counts the labels after it, and its first ack
 **Rejected.** Storing the position after each report: an fsync for each, or else a power cut repeats up to 30 s of labels.
 
 **Cost.** One unsynced write for each outage. A power cut while reports succeed still omits the labels since the last one, and a report whose reply was lost is repeated.
+With its only replica paused across two reboots, a real box's 60 labels showed as 80. Only the replicas could tell, if the next boot named the earlier one's counts.
 
-**Test.** `tests/box/agent/test_unreported_labels.py`.
+**Test.** `tests/box/agent/test_unreported_labels.py`. The limit is `test_report_with_no_reply_before_a_reboot_counts_its_labels_once`.

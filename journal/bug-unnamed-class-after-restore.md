@@ -12,7 +12,11 @@ A box that never saw that model, since another command followed, keeps only the 
 **Rejected.** Taking every class that goes and returns for a new one. That needs no message, but a rollback and a second publish of the same model
 would strand its labels, and a parked box sees four classes both times.
 
-**Cost.** If the same model is published again after the restore, the earlier labels of such a class wait until they are evicted and reported.
+**The same model again.** An operator usually repeats a publish that a restore undid. With the first fix, 20 labels of its class on a real box then never trained
+(independent test of the fixes of labels, a model). The box now records the digest of the file that added the class. If the first model that has the class
+again is that file, the class keeps its meaning.
+
+**Cost.** A box that missed either publish, and got only a later version, cannot compare the files. Its earlier labels of such a class wait until they are evicted and reported.
 Name the classes to keep them. A restore by 0.7.0 or earlier sets no `restored_version`.
 
-**Test.** `test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meaning`, `test_later_versions_name_the_last_restore`.
+**Test.** `test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meaning`, `test_random_restores_and_publishes_mix_no_two_unnamed_classes`, `test_later_versions_name_the_last_restore`.

@@ -1,6 +1,7 @@
 """After a restore, a model may give the index of a task or class another meaning."""
 
 import contextlib
+import random
 import time
 from unittest.mock import Mock
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.box.storage.task_history import TaskHistory
 from mirabel.box.training.trainer import Trainer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
@@ -65,14 +67,18 @@ async def test_labels_train_only_the_task_and_class_that_they_named(
 
 
 @pytest.mark.parametrize("is_parked", [False, True])
-@pytest.mark.parametrize(("is_restore", "expected"), [(True, [0]), (False, [0, 1])])
+@pytest.mark.parametrize(
+    ("is_restore", "is_same_file", "expected"),
+    [(True, False, [0]), (False, False, [0, 1]), (True, True, [0, 1])],
+)
 async def test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meaning(
-    box, fleet, is_restore, expected, is_parked
+    box, fleet, is_restore, is_same_file, expected, is_parked
 ):
-    """A rollback keeps the meaning. A parked box never sees the model that lacks the class."""
+    """A rollback or the same file keeps it. A parked box never sees the model without the class."""
 
     def add_model(model, **changes):
-        digest = fleet.add_file(model.serialize(model.initialize_weights(len(fleet.pointers))))
+        seed = 0 if is_same_file else len(fleet.pointers)
+        digest = fleet.add_file(model.serialize(model.initialize_weights(seed)))
         return fleet.add_version(digest, command_version=len(fleet.pointers) + 1, **changes).version
 
     first, *others = fleet.model.spec.tasks
@@ -101,3 +107,26 @@ async def test_unnamed_class_that_is_added_again_after_a_restore_has_a_new_meani
     await box.wait_for_version(version + 2)
     trainer.accept_job(await box.receive_job(), 0.0)
     assert learner.add_examples.call_args.args[0].labels.tolist() == labels[expected].tolist()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_restores_and_publishes_mix_no_two_unnamed_classes(seed):
+    """Files "a" and "b" append different classes. A round may leave the stable file unchanged."""
+    generator, small = random.Random(seed), (TaskSpec("weather", 3),)
+    history, meanings, digest = TaskHistory(1).add_version(1, small, "first"), {1: None}, "first"
+    for version in range(2, 30):
+        meaning = meanings[version - 1]
+        if (draw := generator.random()) < 0.3:
+            meaning, digest, history = None, "first", history.add_restore(version, small)
+        elif meaning is None:
+            meaning = digest = generator.choice("ab")
+        elif draw < 0.7:
+            digest = str(version)
+        meanings[version] = meaning
+        tasks = (TaskSpec("weather", 4),) if meaning else small
+        history = history.add_version(version, tasks, digest)
+        versions = np.array([key for key, value in meanings.items() if value], np.int64)
+        zeros = np.zeros_like(versions)
+        examples = Examples(zeros, zeros, zeros + 3, zeros > 0, versions, zeros)
+        kept = versions[history.mask_labels(examples, version).labels == 3]
+        assert not meaning or {meanings[key] for key in kept.tolist()} == {meaning}

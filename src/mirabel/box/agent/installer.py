@@ -446,7 +446,7 @@ class ModelInstaller:
             is_restored = pointer.command_version == version and file.variant == STABLE
             kept_tasks = tasks if is_restored else self._context.model.spec.tasks
             history = history.add_restore(version, kept_tasks)
-        return history.add_version(file.version, tasks)
+        return history.add_version(file.version, tasks, file.digest)
 
     def _read_task_history(self) -> TaskHistory:
         """Without its file, as after an upgrade, the history starts with the stored models."""

@@ -34,6 +34,9 @@ class TaskHistory(Message, frozen=True):
     tasks: tuple[TaskSpec, ...] = ()  # the latest meaning of every index that a model has had
     changes: tuple[_IndexChange, ...] = ()
     restored_version: int = 0  # the last that `add_restore` has had
+    added_digest: str = ""  # of the model file that last gave an index its meaning
+    # That digest as of the last restore, until a model again has a class that the restore ended.
+    ended_digest: str | None = None
 
     def add_restore(self, version: int, kept_tasks: tuple[TaskSpec, ...]) -> Self:
         """From `version` on, a class with no name keeps its meaning only if `kept_tasks` has it."""
@@ -44,12 +47,17 @@ class TaskHistory(Message, frozen=True):
             for index, (known, kept) in enumerate(zip(self.tasks, kept_tasks, strict=False))
             if not known.class_names and kept.class_count < known.class_count
         ]
-        changes = sorted([*self.changes, *changes], key=lambda change: change.version)
-        return replace(self, changes=tuple(changes), restored_version=version)
+        return replace(
+            self,
+            changes=tuple(sorted([*self.changes, *changes], key=lambda change: change.version)),
+            restored_version=version,
+            ended_digest=self.added_digest if changes else None,
+        )
 
-    def add_version(self, version: int, tasks: tuple[TaskSpec, ...]) -> Self:
+    def add_version(self, version: int, tasks: tuple[TaskSpec, ...], digest: str = "") -> Self:
+        """`digest` is that of the model's file, if it is known."""
         if not self.tasks:
-            return replace(self, tasks=tasks)
+            return replace(self, tasks=tasks, added_digest=digest)
         if self.changes and version < self.changes[-1].version:
             return self
         known, changes = list(self.tasks), list(self.changes)
@@ -62,7 +70,20 @@ class TaskHistory(Message, frozen=True):
                     label_limit = _compute_label_limit(known[index], task)
                     changes.append(_IndexChange(version, index, label_limit))
                 known[index] = task
-        return replace(self, tasks=tuple(known), changes=tuple(changes))
+        added_digest = self.added_digest if tuple(known) == self.tasks else digest
+        ended_digest = self.ended_digest
+        if ended_digest is not None and (returned := self._list_returned_classes(version, tasks)):
+            if digest and digest == ended_digest:  # the same file has the same classes
+                changes = [change for change in changes if change not in returned]
+            added_digest, ended_digest = digest, None
+        return type(self)(
+            self.format,
+            tuple(known),
+            tuple(changes),
+            self.restored_version,
+            added_digest,
+            ended_digest,
+        )
 
     def mask_labels(self, examples: Examples, version: int) -> Examples:
         """Put `NO_LABEL` in the rows whose task or class has another meaning in `version`."""
@@ -78,6 +99,18 @@ class TaskHistory(Message, frozen=True):
         if not is_omitted.any():
             return examples
         return dataclasses.replace(examples, labels=np.where(is_omitted, NO_LABEL, examples.labels))
+
+    def _list_returned_classes(
+        self, version: int, tasks: tuple[TaskSpec, ...]
+    ) -> list[_IndexChange]:
+        """Return the changes of the last restore whose classes `tasks` has again."""
+        limits = {index: _get_label_limit(x, x.class_count) for index, x in enumerate(tasks)}
+        return [
+            change
+            for change in self.changes
+            if change.version == self.restored_version < version
+            and limits.get(change.task_index, 0) > change.label_limit
+        ]
 
 
 def read_task_history(data_dir: Path) -> TaskHistory:
