@@ -45,7 +45,10 @@ def run_server(server):
             server.shutdown()
 
 
-def test_haproxy_follows_a_replicas_new_address_and_starts_without_one(tmp_path):
+@contextlib.contextmanager
+def run_balancer(directory, initial_address="none", hold="24d"):
+    """Yield the name server, a function that returns a backend's address, and the log's path."""
+
     def read_address():
         with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 1) as item:
             return item.recv(64).decode()
@@ -59,10 +62,11 @@ def test_haproxy_follows_a_replicas_new_address_and_starts_without_one(tmp_path)
             server = socketserver.TCPServer((address, replica_port), AddressHandler)
             replica_port = stack.enter_context(run_server(server)).server_address[1]
         text = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text()
-        text = text[: text.index("    server ")] + f"    server c0 c0.test:{replica_port}\n"
+        text = re.sub(r"    server c[12].*\n", "", text).replace("24d", hold)
+        text = text.replace("c0.example.net:8400", f"c0.test:{replica_port}")
         for pattern, replacement in {
             "parse-resolv-conf": f"nameserver test 127.0.0.1:{names.server_address[1]}",
-            "init-addr libc,": "init-addr ",  # it would ask the machine's name servers
+            "libc,none": initial_address,  # libc would ask the machine's name servers
             ":8400": f"127.0.0.1:{port}",
             "maxconn 20000": "maxconn 100",
             r"option httpchk .*": "",
@@ -70,9 +74,22 @@ def test_haproxy_follows_a_replicas_new_address_and_starts_without_one(tmp_path)
         }.items():
             text, count = re.subn(pattern, replacement, text)
             assert count == 1, pattern
-        (path := tmp_path / "haproxy.cfg").write_text(text)
-        process = stack.enter_context(subprocess.Popen(["haproxy", "-db", "-f", path]))
+        (path := directory / "haproxy.cfg").write_text(text)
+        log = stack.enter_context((log_file := directory / "haproxy.log").open("w"))
+        process = stack.enter_context(subprocess.Popen(["haproxy", "-db", "-f", path], stderr=log))
         stack.callback(process.terminate)
+        yield names, read_address, log_file
+
+
+def test_haproxy_follows_a_replicas_new_address_and_starts_without_one(tmp_path):
+    with run_balancer(tmp_path) as (names, read_address, _):
         wait_until(lambda: read_address() == "")
         for names.address in ("127.0.0.2", "127.0.0.3"):
             wait_until(lambda: read_address() == names.address)
+
+
+def test_haproxy_serves_a_name_that_dns_denies_for_longer_than_the_hold_period(tmp_path):
+    """The initial address stands for one of /etc/hosts."""
+    with run_balancer(tmp_path, "127.0.0.2", hold="1s") as (_, read_address, log_file):
+        wait_until(lambda: "DNS NX status" in log_file.read_text())
+        assert read_address() == "127.0.0.2"
