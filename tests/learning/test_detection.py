@@ -6,7 +6,13 @@ import pytest
 
 from mirabel.common.errors import InputError
 from mirabel.learning.aggregation.gate import ValidationGate
-from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.aggregation.head_privacy import freeze_columns, list_exposed_columns
+from mirabel.learning.exchange.updates import (
+    TrainingRecord,
+    decode_update,
+    encode_update,
+    inspect_update,
+)
 from mirabel.learning.fitting.anchoring import anchor_model
 from mirabel.learning.fitting.precision import choose_precision
 from mirabel.learning.model.detections import decode_boxes, is_wrong_detection
@@ -164,3 +170,18 @@ def test_only_a_model_with_a_detection_task_has_format_4():
     assert b'\\"format\\":4' in content
     assert b"feature_map" not in plain.serialize(plain.initialize_weights(0))
     assert plain.read_architecture(content) is model
+
+
+@pytest.mark.parametrize(("trainer_count", "expected"), [(1, [1]), (3, [])])
+def test_rule_of_three_boxes_covers_each_column_of_a_detection_head(trainer_count, expected):
+    model, record = load_model(SPEC), TrainingRecord((50, 50), (9, 9), (0.5, 0.5), 50, 1)
+    name = model.detectors[1].output_name
+    deltas = np.random.default_rng(0).standard_normal((3, model.parameter_count), np.float32) / 1e3
+    for delta in deltas[trainer_count:]:
+        model.view_parameters(delta)[name][:, 1] = 0
+    payloads = (encode_update(model, record, delta) for delta in deltas)
+    summaries = {f"box{i}": inspect_update(model, item) for i, item in enumerate(payloads)}
+    step = deltas.mean(axis=0)
+    columns = list_exposed_columns(model, summaries, dict.fromkeys(summaries, 1 / 3))
+    freeze_columns(model, step, columns)
+    assert np.flatnonzero(~model.view_parameters(step)[name].any(axis=0)).tolist() == expected

@@ -259,7 +259,7 @@ class Model(TaskHeads):
         slices, shapes = self.parameter_slices, self.parameter_shapes
         views = [vector[slices[name]].reshape(shapes[name])[..., columns] for name in names]
         if head := self.detectors.get(task_index):
-            views.append(vector[slices[head.output_name]])
+            views.append(vector[slices[head.output_name]].reshape(shapes[head.output_name]))
         return views
 
     def replace_parameters(self, weights: Weights, vector: FloatArray) -> Weights:
