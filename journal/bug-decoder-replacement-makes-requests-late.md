@@ -6,7 +6,9 @@
 
 **Cause.** The new interpreter's imports took about 0.3 s of a core as an equal of the workers, which admission had not planned for.
 
-**Fix.** The imports run in a thread that is 10 levels nicer. The whole process could not lower its niceness again without privilege, and at idle priority an overload would prevent its start. Then none of 30 surges had a late request.
+**Fix.** The imports run in a thread that is 10 levels nicer. The whole process could not lower its niceness again without privilege, and at idle priority an overload would prevent its start.
+
+**Measured.** On three cores, two runs of 30 surges had 0 and 1 late requests. The old code had 16 there, all in one surge, so these runs are weak evidence.
 
 **Limit.** The interpreter's own start, about 35 ms, still competes, and the failed batch is decoded again.
 

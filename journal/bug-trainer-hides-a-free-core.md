@@ -12,5 +12,6 @@
 | --- | --- | --- |
 | Before | 1.6%; 0.2% | 4.1; 1.5 |
 | After | 0.5%; 0.7% | 2.0; 1.4 |
+| After, a second run of 1,550 | 0.1%; 0.2% | 1.8; 1.3 |
 
 **Test.** `test_worker_leaves_the_core_of_another_and_stays_unpinned` covers the move, and not the kernel's placement.
