@@ -9,7 +9,7 @@ Two such rounds committed 4.1 and 4.2 s late, without 4 and 2 updates. Before th
 
 **Fix.** A repeated PUT says how long ago the upload began. Near the round's end, a replica estimates each slow upload's remaining time from its spool file, and heartbeats carry both figures.
 After a failure, the round waits for an upload that would have ended in time without the lost attempt, if it can end within 15 s. One that its own link makes late still gets only 4 s.
-The same case then counted all 60, after 5.6 s.
+The same case then counted all 60, after 5.6 and 5.8 s, and after 12.4 s if the replica hung instead.
 
 **Cost.** Such a commit is over 5 s late: a second transfer on a slow link cannot both count and be faster. Boxes and replicas of 0.7.0 or earlier send neither figure, and keep the 4 s.
 
