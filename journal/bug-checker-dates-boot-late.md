@@ -10,3 +10,9 @@
 since it would hide a box that loses its model while it drains.
 
 **Test.** `test_boot_is_dated_by_the_load_if_the_recorder_lags`.
+
+**Seen in the rerun.** `round_lost` was reported in an upgrade, also with no pause, because `mirabel versions` prints the defaults of three new fields for old manifests.
+The check now adds the same defaults (`test_manifest_of_0_4_0_equals_the_one_that_the_command_prints`).
+
+The one run with pauses, on two cores, also reported `export_differs` and `uncommitted_version` for one version, and `labels lost` for one box. The run with no pause did not.
+Its record was not kept, so the cause is unknown.

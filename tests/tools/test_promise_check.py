@@ -5,17 +5,20 @@ import threading
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.model import load_model
+from mirabel.wire.manifest import Manifest
 from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
 from tools.promise_check.evidence import Export, Result
 from tools.promise_check.history import NO_REPLY, Fault, History, Inference, Stall, Traffic
 from tools.promise_check.model_checks import check_steps
+from tools.promise_check.round_checks import add_default_fields
 from tools.promise_check.serving_checks import (
     check_deadlines,
     check_statuses,
@@ -179,3 +182,18 @@ def test_boot_is_dated_by_the_load_if_the_recorder_lags(statuses, violation_coun
     )
     check_statuses(history, {}, result := Result())
     assert len(result.violations.get("P1 stopped_serving", ())) == violation_count
+
+
+def test_manifest_of_0_4_0_equals_the_one_that_the_command_prints():
+    stored = json.loads("""{
+        "round": 1, "status": "committed", "reason": null, "version": 2, "base_version": 1,
+        "model_digest": "m", "task_weights": {}, "commit_delay_s": 0.0, "decided_at": null,
+        "updates": [{"box_id": "a", "digest": "d", "weight": 1.0, "variant": 0, "note": null}],
+        "rejected": [{"box_id": "b", "reason": "r", "digest": null, "note": null}],
+        "variants": [], "gate_accuracies": null, "previous_gate_accuracies": null,
+        "absent": {}, "previously_absent": {}
+    }""")
+    printed = json.loads(msgspec.json.encode(msgspec.convert(stored, Manifest)))
+    assert add_default_fields(stored) == printed
+    printed["rejected"][0]["dropped_label_count"] = 1
+    assert add_default_fields(stored) != add_default_fields(printed)

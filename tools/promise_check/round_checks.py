@@ -41,6 +41,15 @@ def is_restore(manifest: Manifest) -> bool:
     return (manifest["reason"] or "").startswith("restore")
 
 
+def add_default_fields(manifest: Manifest) -> Manifest:
+    """`mirabel versions` adds these to a manifest of an older release."""
+    entries = {
+        "updates": [{"label_marks": []} | item for item in manifest["updates"]],
+        "rejected": [{"dropped_label_count": 0} | item for item in manifest["rejected"]],
+    }
+    return {"absent_counts": {}, "has_small_part": False} | manifest | entries
+
+
 def check_chain(history: History, exports: dict[int, Export], result: Result) -> None:
     manifests, number, version = history.get_manifests(), 0, 1
     for manifest in manifests.values():
@@ -67,8 +76,7 @@ def check_chain(history: History, exports: dict[int, Export], result: Result) ->
     final_views += [command.output for command in history.list_commands("versions")]
     lost_rounds = list_lost_rounds(history)
     kept = [item for number, item in manifests.items() if number not in lost_rounds]
-    # The command adds this field, empty, to a manifest of 0.4.0.
-    kept, *final_views = ([{"absent_counts": {}} | m for m in ms] for ms in (kept, *final_views))
+    kept, *final_views = (list(map(add_default_fields, items)) for items in (kept, *final_views))
     if any(view != kept for view in final_views):
         result.add_violation("P2 round_lost", "a final list of manifests lacks a round")
     statuses = Counter((m["reason"] or m["status"]).split()[0] for m in manifests.values())
