@@ -119,7 +119,7 @@ def test_secret_and_authority_rotate_through_rolling_restarts(tmp_path):
 
         assert read_model_pointer(cluster, old_credential)
         invoke_command("rotate", "operator", "--data-dir", tmp_path)
-        with pytest.raises(OperationError, match="revoked"):
+        with pytest.raises(OperationError, match="`rotate operator` has superseded"):
             config_file = cluster.layout.operator_config_file
             OperatorClient(config_file, credential=old_operator_credential).freeze_fleet()
         new_credential = cluster.create_operator_client().enroll_box("renewed").credential
