@@ -23,6 +23,9 @@ They count only if this update does, and an update counts only in its own round.
 
 **Cost:** Until that box is upgraded, the repair of a drift that it shares waits for its link: 17 s at 40 kbit/s.
 
+**Independent review (a model):** With a real box of 0.4.0 on a 48 kbit/s uplink, the first round of a drift committed 14.7 s late and counted its update.
+A limit of 10 s would have lost it.
+
 **Not reproduced:** That a freeze marks every such box as slow. A frozen round keeps a whole period,
 and a real box reported no late upload in a freeze of four periods.
 

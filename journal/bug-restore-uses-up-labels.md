@@ -22,4 +22,7 @@ by the difference of two totals. Undone entries are kept, since a second restore
 **Limits.** A backup from before the oldest of the 1,024 entries makes the whole log unused, which the box logs as `label_use_unknown`.
 So does one before the last 64 KiB of exceptions, from that entry's first unused label on. A box of an earlier release starts with one entry, for its stored update.
 
+With a backup from before their upgrade from 0.5.0, four real boxes each counted 77 to 80 of 190 labels twice, and lost none. A label's version cannot decide it:
+a late or waiting label of an old version may have counted after the backup.
+
 **Test.** `tests/box/agent/test_label_restores.py`: random sequences of backups, restores and reboots, and a fault at each write of the rewind.
