@@ -1,9 +1,11 @@
 """Open faults in the choice of the model that answers a camera."""
 
+import pytest
+
 from mirabel.learning.variants.cameras import ALL_TASKS_CAMERA
 from tests.support.conditions import FRONT, OFFERS, Bus
 from tests.support.known_issues import mark_known_issue
-from tests.support.selection import Box, create_offer
+from tests.support.selection import DAY, NIGHT, Box, create_offer
 
 
 @mark_known_issue("a request for all tasks takes one pass of one model")
@@ -19,3 +21,14 @@ def test_labels_of_mistakes_that_follow_other_labels_move_no_camera():
     bus = Bus(offers=OFFERS[2:])
     bus.run(10, "day", labelled=(FRONT,))
     assert not bus.run(150, "day", labelled=(FRONT,), only_mistakes=True).any()
+
+
+@mark_known_issue("labels of a camera that does not fit the box's variant of scales are not scored")
+def test_wrong_labels_of_a_clean_camera_alarm_beside_a_variant_of_scales():
+    box, brightnesses = Box(create_offer(1, brightness=NIGHT), tasks=(0, 1)), {0: NIGHT, 1: DAY}
+    box.start_version(0, trains_scales=True)
+    box.run(60, [0.1, 0.1])
+    if box.run(60, {0: [0.7, 0.1], 1: [0.1, 0.9]}, brightnesses) != 1:
+        pytest.fail("the night camera did not move to variant 1")
+    box.run(120, {0: [0.7, 0.1], 1: [0.95, 0.95]}, brightnesses)
+    assert 1 in box.selector.alarms.list_tasks()
