@@ -579,6 +579,5 @@ class Node:
             list_absences=self._list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
             get_flood_closer=self._get_flood_closer,
-            is_round_early=lambda: self.is_round_early,
         )
         return Replica(settings, environment)

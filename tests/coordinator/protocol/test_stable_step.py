@@ -10,7 +10,6 @@ import pytest
 from mirabel.coordinator import main
 from mirabel.coordinator.aggregation.fleet_aggregator import ModelAggregator
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol import rounds
 from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.rounds.round_timer import RoundTimer
 from mirabel.learning.aggregation.gate import ValidationGate
@@ -163,8 +162,7 @@ async def test_timely_update_counts_although_a_slow_gate_has_begun(fleet):
 
 
 @pytest.mark.parametrize("is_early", [False, True])
-async def test_close_abandons_a_running_gate_that_lacks_an_update(fleet, is_early, monkeypatch):
-    monkeypatch.setattr(rounds, "EARLY_GATE_TIMEOUT_S", 5.0)  # for the second gate, under load
+async def test_close_abandons_a_running_gate_that_lacks_an_update(fleet, is_early):
     fleet.is_hung, fleet.is_early = True, is_early
     await fleet.send_updates(range(3))
     await fleet.prepare_step()
@@ -183,22 +181,10 @@ async def test_variant_runs_no_pass_of_a_slow_gate(fleet, pass_duration_s, expec
 
 
 @pytest.mark.parametrize("late_count", [0, 1])
-async def test_variant_of_an_early_round_does_not_wait_for_a_running_gate(fleet, late_count):
-    fleet.is_hung, fleet.is_early, fleet.hang_duration_s = True, True, 4.0
+async def test_early_round_counts_the_stable_updates_although_their_gate_is_slow(fleet, late_count):
+    fleet.is_hung, fleet.is_early, fleet.hang_duration_s = True, True, 1.5
     await fleet.send_updates(range(3))
     await fleet.send_drifted_updates()
-    start_s = asyncio.get_running_loop().time()
     await fleet.prepare_step()
     await fleet.send_updates(range(3, 3 + late_count))
-    reasons = {f"box-{index}": "after_gate" for index in range(3 + late_count)}
-    assert await fleet.close_round() == ({1: 1}, reasons)
-    assert asyncio.get_running_loop().time() - start_s < fleet.hang_duration_s
-
-
-async def test_early_round_waits_for_the_gate_of_a_box_of_0_4_0(fleet):
-    fleet.is_hung, fleet.is_early, fleet.hang_duration_s = True, True, 2.0
-    await fleet.send_updates(range(3), is_old_box=True)
-    await fleet.send_drifted_updates()
-    await fleet.prepare_step()
-    fleet.is_hung = False
-    assert await fleet.close_round() == ({0: 3, 1: 1}, {})
+    assert await fleet.close_round() == ({0: 3 + late_count, 1: 1}, {})

@@ -180,9 +180,6 @@ class ModelAggregator:
         stable = stable_model.prepare(self._decode_base(base).weights[STABLE])
         return assess_replacement(model.prepare(weights), stable, data)
 
-    def keeps_labels(self, summary: bytes) -> bool:
-        return _SUMMARY_DECODER.decode(summary).keeps_labels
-
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}
         planner = RoundCloser(self.get_model(*base.details.architecture), self.policy, None)

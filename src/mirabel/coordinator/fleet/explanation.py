@@ -62,7 +62,7 @@ _REMARKS = {
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
     "variant_exists": " Its drift already had a variant, in which its labels count next.",
     "variant_revoked": " On three boxes' labels, the stable model beat this drift's variant.",
-    "after_gate": " The round did not await the stable model's gate; its labels count next time.",
+    "after_gate": " The stable model's gate had begun without it; its labels count next time.",
     "dominated_refused_step": " It dominated a step that the gate refused.",
 }
 

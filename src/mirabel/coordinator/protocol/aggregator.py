@@ -66,9 +66,6 @@ class Aggregator(Protocol):
         Raise `InputError` if the model cannot serve, or a close could not gate it.
         """
 
-    def keeps_labels(self, summary: bytes) -> bool:
-        """Return whether the update's box trains on its labels again if it is rejected."""
-
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         """Weight the updates, given each box's `UploadEntry.summary`."""
 

@@ -80,7 +80,6 @@ class Environment:
     count_boxes_by_variant: Callable[[], Mapping[int, int]]
     # The closer, if a spare copy of the update would slow a flood. Only speed depends on it.
     get_flood_closer: Callable[[UploadEntry], str | None]
-    is_round_early: Callable[[], bool] = lambda: False
 
 
 class Replica:
@@ -128,7 +127,6 @@ class Replica:
             self.versions,
             committer,
             aggregator,
-            environment.is_round_early,
         )
         self.operations = Operations(self.rounds, self.versions, committer, aggregator)
         self.waiting_reason: str | None = "checking the data directory"

@@ -12,7 +12,7 @@ counts twice, however many replicas hold an update or close its round.
 import asyncio
 import dataclasses
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -31,7 +31,7 @@ from mirabel.coordinator.protocol.results import (
     record_result,
 )
 from mirabel.coordinator.protocol.revocations import Revocations
-from mirabel.coordinator.protocol.stable_step import FAST_GATE_DURATION_MAX_S, StableStep
+from mirabel.coordinator.protocol.stable_step import StableStep
 from mirabel.coordinator.protocol.summation import sum_uploads
 from mirabel.coordinator.protocol.upload_sync import UploadSync
 from mirabel.coordinator.protocol.uploads import UploadStore
@@ -42,9 +42,6 @@ from mirabel.learning.variants.lifecycle import record_rejections
 from mirabel.wire.withdrawals import Withdrawals
 
 SUM_ATTEMPT_COUNT_MAX = 3
-# An early round's variants wait this long for a slow gate. The stable model then takes no step.
-EARLY_GATE_TIMEOUT_S = 0.5
-AFTER_GATE_REASON = "after_gate"
 
 
 @dataclass(frozen=True)
@@ -56,7 +53,6 @@ class Rounds:
     versions: VersionReader
     committer: Committer
     aggregator: Aggregator
-    is_round_early: Callable[[], bool]
     # Of the rounds that this process decided. A missing round can only postpone a variant's fork.
     rejected_versions: dict[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
     # At most one, by the head's sequence.
@@ -169,9 +165,6 @@ class Rounds:
     ) -> RoundResult | None:
         """Return `None` if an update was unreadable, and has been discarded."""
         aggregator, plan = self.aggregator, await self._plan_round(base, entries)
-        if ungated_ids := await self._list_ungated_boxes(head, plan, entries):
-            entries = {key: entry for key, entry in entries.items() if key not in ungated_ids}
-            plan = await self._plan_round(base, entries)
         step = self.stable_steps.get(head.sequence, StableStep())
         if (total := step.find_total(plan, entries)) is None:
             step.is_abandoned.set()
@@ -180,34 +173,7 @@ class Rounds:
         if total is not None:
             totals[STABLE] = total
         await asyncio.to_thread(aggregator.release_presummed, head.round)
-        result = await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
-        rejected = result.rejected | dict.fromkeys(ungated_ids, AFTER_GATE_REASON)
-        return dataclasses.replace(result, rejected=rejected)
-
-    async def _list_ungated_boxes(
-        self, head: Head, plan: RoundPlan, entries: Mapping[str, UploadEntry]
-    ) -> set[str]:
-        """Return every box of the stable model's step, if its gate would delay an early variant."""
-        aggregator, target = self.aggregator, plan.targets.get(STABLE)
-        if not (
-            target
-            and len(plan.targets) > 1
-            and self.is_round_early()
-            and aggregator.gate_duration_s > FAST_GATE_DURATION_MAX_S
-            and all(aggregator.keeps_labels(entries[key].summary) for key in target.coefficients)
-        ):
-            return set()
-        step = self.stable_steps.get(head.sequence, StableStep())
-        try:
-            async with asyncio.timeout(EARLY_GATE_TIMEOUT_S):
-                if step.find_total(plan, entries) is None:
-                    step.is_abandoned.set()
-                    await self.prepare_stable_step(head)
-                else:
-                    await step.is_gated.wait()
-        except TimeoutError:
-            return set(target.coefficients)
-        return set()
+        return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
 
     async def _plan_round(self, base: RoundBase, entries: Mapping[str, UploadEntry]) -> RoundPlan:
         summaries = {box_id: entry.summary for box_id, entry in entries.items()}

@@ -2,8 +2,7 @@
 
 Boxes without a drift upload `compute_stable_lead_s` early. Each replica then gates their sum, and
 the gate remembers its measurements. The close repeats the same sum, which the gate passes at once.
-An update that arrives later changes the sum, so the gate runs again, in the close if need be. Only
-an early round with a variant's step does not wait for that: its stable model then takes no step.
+An update that arrives later changes the sum, so the gate runs again, in the close if need be.
 See journal/close-and-receipt.md.
 """
 
