@@ -12,5 +12,6 @@ After a failure, the round waits for an upload that would have ended in time wit
 The same case then counted all 60, after 5.6 and 5.8 s, and after 12.4 s if the replica hung instead.
 
 **Cost.** Such a commit is over 5 s late: a second transfer on a slow link cannot both count and be faster. Boxes and replicas of 0.7.0 or earlier send neither figure, and keep the 4 s.
+The closer does not know what cut the first attempt. With the retry delay of a tunnel, and the kill of a replica that the box did not use, one upload at 1 Mbit/s held a round for 11.4 s, against 4.1 s.
 
 **Tests.** `test_second_transfer_after_a_crash_counts_in_a_large_round`, `test_other_retries_leave_a_large_round_within_5_s`, `tests/coordinator/api/test_transfer_progress.py`.

@@ -1,6 +1,6 @@
 """Rounds that close late, or without the updates of some boxes."""
 
-from tests.coordinator.rounds.test_round_delays import EstimatingNode
+from tests.coordinator.rounds.test_round_delays import EstimatingNode, measure_retry_delay_s
 from tests.coordinator.test_round_timer import (
     ScheduledUploads,
     measure_close_delay_s,
@@ -14,6 +14,11 @@ from tests.wire.test_quorum_return import OutageSession, measure_success_time_s,
 def test_round_with_40_slow_uploads_of_240_closes_within_15_s():
     slow = ScheduledUploads([100] * 40)
     assert measure_close_delay_s(EstimatingNode, a=ScheduledUploads([-5] * 200), b=slow) <= 15
+
+
+@mark_known_issue("the closer cannot tell whether the failure or the box's own link cut an upload")
+def test_upload_that_a_tunnel_restarted_leaves_a_round_within_5_s():
+    assert measure_retry_delay_s(11, delay_s=100, failure_s=-12) <= 5
 
 
 @mark_known_issue("a handshake and a request share one timeout of at most 16 s")
