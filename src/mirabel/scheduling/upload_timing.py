@@ -111,6 +111,7 @@ class UploadPlanner:
         is_urgent: bool = False,
         round_duration_s: float = math.inf,
         is_awaited: bool = False,
+        is_early: bool = False,
     ) -> UploadSchedule:
         """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends.
 
@@ -124,7 +125,8 @@ class UploadPlanner:
         # would cost more training than falling back to the previous checkpoint.
         measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
         encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, duration_s / 8))
-        transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count, is_awaited)
+        is_early |= is_awaited or is_urgent
+        transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count, is_early)
         if is_awaited:
             lead_s -= get_failover_s(period_s)
             lead_s *= min(duration_s / (FULLY_PACED_PERIOD_FRACTION * period_s), 1.0)

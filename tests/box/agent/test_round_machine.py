@@ -375,6 +375,17 @@ def test_one_missed_round_moves_only_the_next_upload():
     assert starts_s[4] > starts_s[1] - 0.5
 
 
+@pytest.mark.parametrize("trains_scales", [False, True])
+def test_one_missed_round_takes_no_training_time_from_an_early_round(machine, trains_scales):
+    machine.observe_labels((0,), 1, 0.0)
+    start_upload(machine)
+    machine.finish_upload(UPLOAD, UploadOutcome.TOO_LATE, 0.05, (108.0, 150.0))
+    pointer = ModelPointer(1, "a", trains_scales=trains_scales)
+    directive = replace(create_directive(12.0, 6), model=pointer, upload_lead_s=0.0, is_early=True)
+    machine.accept_directive(directive, 150.0)
+    assert machine.wake_time_s > 159
+
+
 @pytest.mark.parametrize(("is_command", "expected_weight"), [(True, 1.0), (False, 0.25)])
 def test_round_that_a_command_ends_is_no_missed_invitation(is_command, expected_weight):
     models = ModelPlanner([BASE], BASE, VariantSelector(3))

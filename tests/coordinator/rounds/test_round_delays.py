@@ -220,6 +220,18 @@ def test_round_waits_for_slow_uploads_that_will_end_within_10_s():
     assert measure_close_delay_s(EstimatingNode, a=ScheduledUploads([-5] * 20), b=slow) >= 9
 
 
+@pytest.mark.parametrize("other_count", [0, 50])
+@pytest.mark.parametrize(("end_s", "delay_range_s"), [(9, (9, 10)), (100, (0, 5))])
+def test_round_waits_only_for_a_third_update_that_can_arrive(other_count, end_s, delay_range_s):
+    delay_s = measure_close_delay_s(
+        EstimatingNode,
+        a=ScheduledUploads([-5] * 2),
+        b=ScheduledUploads([end_s]),
+        c=ScheduledUploads([-5] * other_count, variant=1),
+    )
+    assert delay_range_s[0] <= delay_s < delay_range_s[1]
+
+
 def measure_retry_delay_s(end_s, delay_s, failure_s=-30):
     return measure_close_delay_s(
         functools.partial(EstimatingNode, delay_s),

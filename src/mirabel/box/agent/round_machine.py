@@ -570,6 +570,7 @@ class RoundMachine:
             self.is_urgent,
             duration_s,
             is_awaited,
+            self.is_early(),
         )
 
 

@@ -139,27 +139,34 @@ def _lacks_only_dropouts(progress: RoundProgress, missing_ids: Set[str]) -> bool
     )
 
 
-def _can_complete_step(progress: RoundProgress, uploading_ids: Set[str]) -> bool:
-    """Return whether a group has enough updates for a public step only with `uploading_ids`."""
+def _can_complete_step(progress: RoundProgress, estimates: Mapping[str, TransferEstimate]) -> bool:
+    """Return whether a group has enough updates for a public step only with these uploads.
+
+    An upload that needs over `SLOW_REMAINING_MAX_S` more would not arrive within the wait.
+    """
     expected = progress.expected
     held_counts = Counter(expected[key].group for key in progress.held_box_ids if key in expected)
-    uploading_counts = Counter(expected[key].group for key in uploading_ids if key in expected)
+    uploading_counts = Counter(
+        expected[key].group
+        for key, estimate in estimates.items()
+        if key in expected and estimate.remaining_s <= SLOW_REMAINING_MAX_S
+    )
     return any(
         held_counts[group] < PUBLIC_CONTRIBUTOR_COUNT_MIN <= held_counts[group] + count
         for group, count in uploading_counts.items()
     )
 
 
-def _list_estimates(progress: RoundProgress, box_ids: Set[str]) -> list[TransferEstimate]:
+def _find_estimates(progress: RoundProgress, box_ids: Set[str]) -> dict[str, TransferEstimate]:
     """Return each box's earliest estimate. One that has none may end at once."""
-    return [
-        min(
+    return {
+        box_id: min(
             (item.transfers[box_id] for item in progress.activities if box_id in item.transfers),
             key=lambda estimate: estimate.remaining_s,
             default=TransferEstimate(0.0),
         )
         for box_id in box_ids
-    ]
+    }
 
 
 class ClosingRule:
@@ -263,13 +270,13 @@ class ClosingRule:
         waited_s: float,
         has_failure: bool,
     ) -> bool:
-        if waited_s < SLOW_WAIT_S and _can_complete_step(progress, uploading_ids):
+        estimates = _find_estimates(progress, uploading_ids)
+        if waited_s < SLOW_WAIT_S and _can_complete_step(progress, estimates):
             return False
-        estimates = _list_estimates(progress, uploading_ids)
         # The failure has made such an upload late, and not its own link.
         if has_failure and any(
             waited_s + item.remaining_s < min(item.delay_s, FAILOVER_DURATION_S)
-            for item in estimates
+            for item in estimates.values()
         ):
             return False
         held_count = len(progress.held_box_ids)
@@ -292,7 +299,7 @@ class ClosingRule:
             if waited_s < self._resend_end_s:
                 return False
             uploading_ids = missing_ids  # they may be moving after a further failure
-        remaining_s = min((item.remaining_s for item in estimates), default=0.0)
+        remaining_s = min((item.remaining_s for item in estimates.values()), default=0.0)
         is_too_slow = remaining_s > SLOW_REMAINING_MAX_S and not has_failure
         is_too_slow &= count_arrivals(self._grace_s) == 0
         return (waited_s >= self._few_end_s and not has_failure) or (
