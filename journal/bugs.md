@@ -27,7 +27,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
 - [A backbone that subtracts its batch's minimum was accepted (partly open)](bug-batch-minimum-accepted.md)
 - [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
-- [A booting box replied late](bug-booting-box-replies-late.md)
+- [A booting box replied late (partly open)](bug-booting-box-replies-late.md)
 - [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
 - [After 32 commits, a canary could not be withdrawn](bug-canary-cannot-be-withdrawn.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
@@ -120,7 +120,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
 - [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
-- [INT8 probabilities differ from the float model's (open)](bug-int8-probabilities-differ.md)
+- [INT8 probabilities differ from the float model's (no bug)](bug-int8-probabilities-differ.md)
 - [Two damaged databases were not rebuilt from a lagging intact one (partly open)](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
@@ -248,7 +248,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A replica never exited if SIGTERM arrived as its database check ended](bug-replica-ignores-sigterm-after-a-check.md)
 - [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
 - [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
-- [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
+- [A request that crossed the close of its connection got no reply (partly open)](bug-request-crosses-close.md)
 - [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
 - [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
@@ -289,7 +289,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A parameter with no dimensions crashed `fit`](bug-scalar-parameter-crashes-adam.md)
 - [A scalar tensor as a size moved a module to PyTorch](bug-scalar-size-loses-graph.md)
 - [`%` in a TorchScript loop lost INT8](bug-scripted-loop-loses-int8.md)
-- [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
+- [A box on a variant was not isolated when another of its cameras failed (partly open)](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
 - [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
 - [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
@@ -386,7 +386,7 @@ A note says so where a part of its bug stays open.
 - [Compacting a large label log made requests late](bug-compaction-stalls-server.md)
 - [The check of `metadata.copy` compared memory with memory](bug-copy-check-reads-page-cache.md)
 - [A corrupt record lost the rest of its segment, unreported](bug-corrupt-label-record.md)
-- [Learning without labels harmed cameras that see one class](bug-crowd-alignment.md)
+- [Learning without labels harmed cameras that see one class (partly open)](bug-crowd-alignment.md)
 - [A leader whose API port was cut froze the task weights](bug-cut-leader-freezes-task-weights.md)
 - [With one link between replicas cut, the closer dropped uploads that were progressing](bug-cut-link-hides-uploads.md)
 - [One flipped bit in the etcd leader's database kept every restarted replica out](bug-damaged-etcd-leader-blocks-joins.md)
@@ -398,11 +398,11 @@ A note says so where a part of its bug stays open.
 - [The dashboard had no warning for a dead gateway](bug-dashboard-omits-silent-gateway.md)
 - [The dashboard had no warning for a model with 93% errors](bug-dashboard-omits-worse-model.md)
 - [The dashboard's Withdraw aborted another rollout, and its card named the wrong version](bug-dashboard-withdraws-another-rollout.md)
-- [A restore with a drill's records undid a revocation](bug-drill-records-undo-revocation.md)
+- [A restore with a drill's records undid a revocation (partly open)](bug-drill-records-undo-revocation.md)
 - [A kill or a full disk lost the report of dropped labels](bug-drop-report-lost.md)
 - [A failed floor device stopped a box that had the current version](bug-failed-floor-device.md)
-- [A gateway on a slow link discarded its own transfers](bug-failover-discards-transfers.md)
-- [One fast clock deleted frames that were seconds old](bug-fast-clock-deletes-frames.md)
+- [A gateway on a slow link discarded its own transfers (partly open)](bug-failover-discards-transfers.md)
+- [One fast clock deleted frames that were seconds old (partly open)](bug-fast-clock-deletes-frames.md)
 - [One replica with a fast clock deleted fresh manifests](bug-fast-clock-removes-manifests.md)
 - [Waiting labels were dropped from a log that was a fifth full of them](bug-few-waiting-labels-evicted.md)
 - [A failed first update lost every label at the next start](bug-first-update-loses-labels.md)
@@ -413,7 +413,7 @@ A note says so where a part of its bug stays open.
 - [A full disk on the operator's machine prevented a token's revocation](bug-full-disk-blocks-token-revocation.md)
 - [`gate-data` omitted the labels of a task that the next model adds](bug-gate-data-omits-new-task.md)
 - [Gate data with night frames kept the night's variant by day](bug-gate-data-pins-variant.md)
-- [A stolen gateway could send its boxes any model or `ca.pem`](bug-gateway-forges-models.md)
+- [A stolen gateway could send its boxes any model or `ca.pem` (partly open)](bug-gateway-forges-models.md)
 - [A gateway kept 35 kB for each ended stream](bug-gateway-keeps-ended-streams.md)
 - [A gateway never returned to its preferred replica](bug-gateway-never-returns.md)
 - [The load generator reported a late box's lost requests as unreachable](bug-generator-hides-lost-requests.md)
@@ -429,7 +429,7 @@ A note says so where a part of its bug stays open.
 - [Label Studio's portrait photographs were refused](bug-label-studio-turned-images.md)
 - [A stream of labels keeps the agent from its rounds](bug-label-surge-blocks-agent.md)
 - [Labels of mistakes alone put healthy boxes on a worse variant](bug-labels-of-mistakes-found-a-variant.md)
-- [A variant for one task answered the camera's other task](bug-labels-of-one-task-move-another.md)
+- [A variant for one task answered the camera's other task (partly open)](bug-labels-of-one-task-move-another.md)
 - [No number could restore a backup after `--first-version 10^12`](bug-largest-first-version.md)
 - [Late labels that founded a variant moved the box's cameras to it](bug-late-labels-move-cameras.md)
 - [Three boxes with late labels never trained them in one round](bug-late-labels-never-meet.md)
@@ -439,21 +439,21 @@ A note says so where a part of its bug stays open.
 - [A deeply nested join got 500](bug-nested-join-is-server-error.md)
 - [One box's reports discarded those of all others](bug-nested-report-discards-batch.md)
 - [One stored report made restarted replicas forget every parked box](bug-nested-report-erases-parked-boxes.md)
-- [A new camera's first frames got the night's variant](bug-new-camera-starts-on-variant.md)
+- [A new camera's first frames got the night's variant (partly open)](bug-new-camera-starts-on-variant.md)
 - [The night's variant answered fog](bug-night-variant-answers-fog.md)
 - [`MirabelNoCommit` fired on a healthy fleet without labels](bug-no-commit-alert-on-idle-fleet.md)
 - [`MirabelNoCommit` was silent while no box could reach the replicas](bug-no-commit-alert-silent-in-outage.md)
 - [A gateway or replica did not start without a writable /tmp](bug-nodes-need-tmp.md)
 - [The `backup` of 0.4.0 omitted state of upgraded replicas](bug-old-backup-command-drops-state.md)
-- [One slow box of 0.4.0 held an early round for up to a period](bug-old-box-holds-early-round.md)
+- [One slow box of 0.4.0 held an early round for up to a period (open)](bug-old-box-holds-early-round.md)
 - [After the replicas' upgrade, a box of 0.4.0 on a slow uplink lost every label](bug-old-box-on-slow-uplink.md)
 - [Boxes of 0.4.0 founded variants that they could not serve](bug-old-boxes-get-high-variant-numbers.md)
 - [Behind a gateway of 0.5.0, no box served a canary with a number above 4](bug-old-gateway-hides-canary.md)
 - [The holder of the old secret kept access after its rotation](bug-old-secret-outlasts-rotation.md)
 - [A restored replica's first vote erased the memory that should have exposed it](bug-old-vote-erases-memory.md)
-- [A join token of 0.5.0 still enrolled boxes after `rotate authority`](bug-older-token-outlasts-authority.md)
+- [A join token of 0.5.0 still enrolled boxes after `rotate authority` (partly open)](bug-older-token-outlasts-authority.md)
 - [One box's step of a task's head was public](bug-one-box-trains-a-public-head.md)
-- [Labels of one class collapsed a public variant](bug-one-class-labels.md)
+- [Labels of one class collapsed a public variant (partly open)](bug-one-class-labels.md)
 - [A stolen operator's credential blocked its own rotation](bug-operator-cancels-its-rotation.md)
 - [A task that no camera asked for blocked learning without labels](bug-other-task-blocks-alignment.md)
 - [One oversized message ended a gRPC stream](bug-oversized-message-ends-stream.md)
@@ -470,8 +470,8 @@ A note says so where a part of its bug stays open.
 - [A short outage of the second record's device voided its proof](bug-record-outage-voids-the-proof.md)
 - [The relay answered pictures that lacked their reference](bug-relay-answers-without-reference.md)
 - [The relay exited at a colour matrix that FFmpeg's scaler lacks](bug-relay-colour-matrix.md)
-- [The relay answered damaged H.265 frames](bug-relay-damaged-h265.md)
-- [The relay dropped healthy frames as stale](bug-relay-drops-healthy-frames.md)
+- [The relay answered damaged H.265 frames (partly open)](bug-relay-damaged-h265.md)
+- [The relay dropped healthy frames as stale (partly open)](bug-relay-drops-healthy-frames.md)
 - [The relay exited if its box did not yet have its task](bug-relay-exits-before-its-task.md)
 - [The relay exited for good when a live MP4 stream was interrupted](bug-relay-exits-on-live-mp4.md)
 - [The relay exited while its TLS box was down behind a proxy](bug-relay-exits-while-tls-box-is-down.md)
@@ -488,7 +488,7 @@ A note says so where a part of its bug stays open.
 - [A redirected HLS playlist never played with `--source-ca-file`](bug-relay-redirected-playlist.md)
 - [The relay repeated a file at an HTTP URL, unpaced](bug-relay-repeats-http-file.md)
 - [The relay went silent when its video moved to another PID](bug-relay-silent-after-new-pid.md)
-- [The backlog of a link that nearly stalled got the present time](bug-relay-slowed-link-false-times.md)
+- [The backlog of a link that nearly stalled got the present time (partly open)](bug-relay-slowed-link-false-times.md)
 - [The relay sent frames that were seconds old, under the present time](bug-relay-stale-frames.md)
 - [A camera that confirms TCP with a UDP transport never played](bug-relay-udp-only-camera.md)
 - [Frames vanished from the relay with no count](bug-relay-uncounted-frames.md)
@@ -533,7 +533,7 @@ A note says so where a part of its bug stays open.
 - [A token from before `rotate authority` still enrolled boxes](bug-token-outlasts-authority.md)
 - [After a restore, a token's holder could take a parked box's id](bug-token-takes-lost-id.md)
 - [One camera's trial kept another on the stable model at night](bug-trial-pins-other-camera.md)
-- [Every fourth round took all drifted boxes off their variant](bug-turn-leaves-variant-untrained.md)
+- [Every fourth round took all drifted boxes off their variant (partly open)](bug-turn-leaves-variant-untrained.md)
 - [Labels were used up by an update that never drew them](bug-undrawn-labels-used-up.md)
 - [A repeated `join` that reached no server exited with 0](bug-unreached-join-succeeds.md)
 - [One read error lost a segment's labels](bug-unread-labels-count-as-used.md)
@@ -559,7 +559,7 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [Learning without labels harmed cameras that see one class (partly open)](bug-crowd-alignment.md)
 - [One flipped bit made a replica exit at every start, and stopped a restarting fleet](bug-damaged-file-stops-every-start.md)
 - [A damaged model file passed into later versions](bug-damaged-model-is-linked.md)
-- [A running box lost later labels after its files were deleted (partly open)](bug-deleted-files-of-a-running-box.md)
+- [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
 - [Labels from before a drift made it a camera's normal view](bug-drift-becomes-normal-view.md)
 - [A restore repeated the rollback of an earlier drill](bug-earlier-drill-rolls-back-a-restore.md)
 - [A dead decoder was not replaced, and a stopped one held a batch for 5 s](bug-failed-decoder-is-not-replaced.md)
@@ -578,7 +578,7 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [`fit --image-size` wrote a detection model that could not answer](bug-image-size-keeps-feature-map.md)
 - [A surge of JSON tensors shut out the other tasks](bug-json-surge-shuts-out-light-task.md)
 - [A stream of labels keeps the agent from its rounds](bug-label-surge-blocks-agent.md)
-- [After a pause, old gRPC and pipelined frames got 200 (partly open)](bug-late-answers-after-a-pause.md)
+- [After a pause, old gRPC and pipelined frames got 200](bug-late-answers-after-a-pause.md)
 - [A late FIN cost pooled clients their next request (partly open)](bug-late-fin-loses-requests.md)
 - [A change to batch statistics just before a round's end discarded the round's training](bug-late-switch-discards-fit.md)
 - [A lower priority was refused although the CPU had time for it](bug-lower-priority-refused-in-spare-time.md)
@@ -586,7 +586,7 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [An overloaded box refused new connections late (partly open)](bug-new-connections-are-refused-late.md)
 - [The round after a variant's founding ignored the cohort's size](bug-new-variant-ignores-cohort-size.md)
 - [Niced servers took their own time for spare time](bug-niced-servers-count-as-spare.md)
-- [A camera at night can join the variant of fog (open)](bug-night-matches-fog.md)
+- [A camera at night can join the variant of fog](bug-night-matches-fog.md)
 - [Labels of one class collapsed a public variant (partly open)](bug-one-class-labels.md)
 - [With no gate data, labels of one class collapsed a whole model](bug-one-class-without-gate-data.md)
 - [Urgent requests delay a change of precision, and get `no_model`](bug-overtaking-drops-calibration.md)
@@ -599,10 +599,10 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [Two replicas called thousands of reporting boxes silent](bug-report-batches-overflow.md)
 - [A request that crossed the close of its connection got no reply (partly open)](bug-request-crosses-close.md)
 - [A restore served a model that had been withdrawn after the backup (partly open)](bug-restore-revives-withdrawn-model.md)
-- [A resumed round stayed early (partly open)](bug-resumed-round-stays-early.md)
+- [A resumed round stayed early](bug-resumed-round-stays-early.md)
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback brought back a canary that had been withdrawn](bug-rollback-revives-canary.md)
-- [A round closes without an upload that a crash restarted (open)](bug-second-transfer-is-cut.md)
+- [A round closes without an upload that a crash restarted (partly open)](bug-second-transfer-is-cut.md)
 - [In a surge, the calls of one gRPC connection waited unread](bug-shared-connection-waits-unread.md)
 - [A reply after a short timeout was not counted as late](bug-short-timeout-lateness-uncounted.md)
 - [A shortened round invited a third of an existing variant's cohort](bug-shortened-round-shrinks-cohort.md)
@@ -618,7 +618,105 @@ These notes are new or revised. A few bugs came from this release's own changes,
 - [A timely update is rejected as `after_gate` (partly open)](bug-timely-update-rejected-after-gate.md)
 - [Connections that timed out together made other clients late](bug-timeouts-expire-together.md)
 - [Two priorities halve an overloaded box's answers](bug-two-priorities-halve-throughput.md)
-- [A version that could not be announced kept a camera on its variant (partly open)](bug-unwritable-disk-keeps-variant.md)
+- [A version that could not be announced kept a camera on its variant](bug-unwritable-disk-keeps-variant.md)
 - [With several workers, an overload of a high priority left no time for learning](bug-urgent-overload-gets-no-allowance.md)
 - [The margin for recurring waits refused urgent requests on a quiet box](bug-wider-margin-refuses-urgent-requests.md)
 - [An overloaded box with several workers fails admitted requests (partly open)](bug-workers-fail-admitted-requests.md)
+
+## Fixed in 0.8.0
+
+These notes are new or revised, and some record only a further attempt. A few bugs came from this release's own changes, and were in no release.
+
+- [Learning without labels collapsed the camera of one task](bug-alignment-ignores-task-scenes.md)
+- [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
+- [A box with a blank camera counted as serving](bug-blank-camera-counts-as-serving.md)
+- [A box with a monthly budget served a withdrawn model for days (partly open)](bug-budget-keeps-withdrawn-model.md)
+- [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
+- [The checker blamed an update that crossed a command](bug-checker-blames-an-update-during-a-command.md)
+- [The promise check blamed a booting box when its own recorder stalled (partly open)](bug-checker-dates-boot-late.md)
+- [A change of the class mix raises false alarms (open)](bug-class-mix-raises-false-alarms.md)
+- [After a restore, a box in a cohort reported too few of its lost labels](bug-cohort-restore-omits-evicted-labels.md)
+- [The commit delay omitted the replication and the swap](bug-commit-delay-omits-the-replication.md)
+- [Learning without labels harmed cameras that see one class (partly open)](bug-crowd-alignment.md)
+- [The dashboard kept a refusal beside the next canary](bug-dashboard-keeps-a-refusal.md)
+- [A decoder's replacement made requests late (partly open)](bug-decoder-replacement-makes-requests-late.md)
+- [A deleted label file lost its newest labels with no count](bug-deleted-segment-has-no-count.md)
+- [No update of a model with a detection task was accepted](bug-detection-updates-fail.md)
+- [A restore with a drill's records undid a revocation (partly open)](bug-drill-records-undo-revocation.md)
+- [A report of another boot replaced a box's status and demand](bug-earlier-boot-replaces-the-newest.md)
+- [An early refusal of `_all` counted every task](bug-early-refusal-counts-every-task.md)
+- [An evicted label counted only in the round of its eviction (partly open)](bug-evicted-labels-of-a-missed-round.md)
+- [A gateway on a slow link discarded its own transfers (partly open)](bug-failover-discards-transfers.md)
+- [One fast clock deleted frames that were seconds old (partly open)](bug-fast-clock-deletes-frames.md)
+- [The first labels of mistakes alone moved a camera (partly open)](bug-first-labels-of-mistakes.md)
+- [Two early rounds do not always halve a drift's error (partly open)](bug-first-rounds-omit-a-box.md)
+- [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
+- [With many tasks, the gate took 1.75 GB and stalled every replica](bug-gate-memory-with-many-tasks.md)
+- [A stolen gateway could send its boxes any model or `ca.pem` (partly open)](bug-gateway-forges-models.md)
+- [A gateway can reuse the tokens and credentials that it relays (open)](bug-gateway-reuses-credentials.md)
+- [State in a closure or a global let one request change later answers](bug-global-state-changes-answers.md)
+- [HAProxy resolved the replicas' names only at its start](bug-haproxy-resolves-once.md)
+- [A stray request or an idle bus put a healthy box in trouble](bug-healthy-box-has-camera-fault.md)
+- [A box whose slow link was hidden missed every round](bug-hidden-slow-link-misses-every-round.md)
+- [A timeout that no device could keep was refused after it](bug-impossible-timeout-is-refused-late.md)
+- [INT8 probabilities differ from the float model's (no bug)](bug-int8-probabilities-differ.md)
+- [A variant for one task answered the camera's other task (partly open)](bug-labels-of-one-task-move-another.md)
+- [After a pause, old gRPC and pipelined frames got 200](bug-late-answers-after-a-pause.md)
+- [A late FIN cost pooled clients their next request (partly open)](bug-late-fin-loses-requests.md)
+- [Late labels of another drift trained the present drift's variant](bug-late-labels-train-present-variant.md)
+- [`MirabelModelWorse` missed a drift while no round committed](bug-model-worse-alert-misses-a-drift.md)
+- [An error in the monitor left old warnings as current](bug-monitor-error-keeps-old-warnings.md)
+- [A new camera's first frames got the night's variant (partly open)](bug-new-camera-starts-on-variant.md)
+- [A camera at night joined the variant of fog](bug-night-matches-fog.md)
+- [A box showed no error after its drift had ended](bug-no-error-after-a-drift.md)
+- [On an ordinary day, learning can be slightly worse than a frozen model (open)](bug-noisy-labels-use-the-gate-tolerance.md)
+- [One slow box of 0.4.0 held an early round for up to a period (open)](bug-old-box-holds-early-round.md)
+- [A box of 0.4.0 loses the labels of a rejected update (open)](bug-old-box-loses-rejected-labels.md)
+- [A box that is too old for the current version refuses everything after a reboot (open)](bug-old-box-refuses-after-reboot.md)
+- [A box that returned with an old disk counted labels twice](bug-old-disk-counts-labels-twice.md)
+- [Behind a gateway of 0.5.0, no box served a canary with a number above 4](bug-old-gateway-hides-canary.md)
+- [The holder of the old secret kept access after its rotation](bug-old-secret-outlasts-rotation.md)
+- [The old secret ran commands until `retire` (partly open)](bug-old-secret-runs-commands.md)
+- [A join token of 0.5.0 still enrolled boxes after `rotate authority` (partly open)](bug-older-token-outlasts-authority.md)
+- [One box's step of a class's column was public](bug-one-box-trains-a-public-column.md)
+- [One box's step of a task's head was public](bug-one-box-trains-a-public-head.md)
+- [An outage of all reports swung the task weights](bug-outage-swings-task-weights.md)
+- [Masks in words of different lengths became class names (partly open)](bug-ragged-word-masks.md)
+- [A reboot ended the warning about a dead camera](bug-reboot-forgets-a-dead-camera.md)
+- [The live error omitted the labels that a box had not reported when it rebooted (partly open)](bug-reboot-loses-live-error-counts.md)
+- [Refused urgent requests excluded the others from an idle device](bug-refused-overload-excludes-others.md)
+- [The relay answered damaged H.265 frames (partly open)](bug-relay-damaged-h265.md)
+- [The relay dropped healthy frames as stale (partly open)](bug-relay-drops-healthy-frames.md)
+- [The relay's client failed on a descriptor above 1,023](bug-relay-high-descriptor.md)
+- [The backlog of a link that nearly stalled got the present time (partly open)](bug-relay-slowed-link-false-times.md)
+- [A gateway with an id of the operator's choice could sign models](bug-renamed-gateway-signs-models.md)
+- [A reseed never ended on slow links (partly open)](bug-reseed-sends-whole-store.md)
+- [A power cut erased the swap log of earlier boots](bug-restart-delays-swap-log-sync.md)
+- [A replica's restart forgot a dead gateway and a worse model](bug-restart-forgets-trouble.md)
+- [A restore served a model that had been withdrawn after the backup (partly open)](bug-restore-revives-withdrawn-model.md)
+- [After a restore, labels of one task trained another](bug-restore-task-index.md)
+- [The labels of rounds that a restore undid never trained again (partly open)](bug-restore-uses-up-labels.md)
+- [A resumed round stayed early](bug-resumed-round-stays-early.md)
+- [A returning replica reported old late requests as new](bug-returning-replica-reports-old-late-requests.md)
+- [A box on a variant was not isolated when another of its cameras failed (partly open)](bug-second-camera-never-isolated.md)
+- [A round closed without an upload that a crash restarted (partly open)](bug-second-transfer-is-cut.md)
+- [A few slow uploads keep a round open (partly open)](bug-slow-boxes-delay-a-round.md)
+- [Slow cameras were refused after a surge](bug-slow-cameras-refused-after-a-surge.md)
+- [A slow disk reported nothing](bug-slow-disk-reports-nothing.md)
+- [A slow link on the etcd leader's replica stopped every receipt and commit (partly open)](bug-slow-leader-link.md)
+- [A head that one of three boxes trained was not recorded as a small step](bug-small-head-step-not-recorded.md)
+- [A rollout on four boxes completed a slow or a worse model (partly open)](bug-small-rollout-completes-bad-model.md)
+- [`MirabelRoundStalled` fired on a round that was waiting for uploads](bug-stall-alert-fires-on-a-waiting-round.md)
+- [SIGTERM could drop admitted requests with a long deadline](bug-stop-cuts-a-long-deadline.md)
+- [Boxes that could not upload filled the cohort](bug-stuck-boxes-fill-cohort.md)
+- [A timely update is rejected as `after_gate` (partly open)](bug-timely-update-rejected-after-gate.md)
+- [TinyViT's INT8 features differ in a few rows after an upgrade from 0.4.0 (no bug)](bug-tinyvit-int8-after-upgrade.md)
+- [A busy trainer made two workers share a core](bug-trainer-hides-a-free-core.md)
+- [Every fourth round took all drifted boxes off their variant (partly open)](bug-turn-leaves-variant-untrained.md)
+- [After a restore, labels of a class with no name trained another class (partly open)](bug-unnamed-class-after-restore.md)
+- [A clean camera that is unlike the gate's frames is `drifted` (open)](bug-unusual-camera-is-drifted.md)
+- [A version that could not be announced kept a camera on its variant](bug-unwritable-disk-keeps-variant.md)
+- [The upgrade of a box from 0.4.0 can count a few labels twice (open)](bug-upgrade-counts-labels-twice.md)
+- [An upgrade keeps three kinds of faulty state that 0.2.0 stored (open)](bug-upgrade-keeps-faulty-state.md)
+- [A variant outlasts a drift that keeps the signature (open)](bug-variant-outlasts-hidden-drift.md)
+- [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)

@@ -37,7 +37,7 @@ Each is a known issue, with a test.
 | The margins of paced uploads | They scale with the period |
 | A rollout's withdrawal | After half a round or 60 s, whichever is less: sooner is safer |
 | Faults never cost a right answer | They never make one wrong. The requests in flight on a killed box are in the fault model |
-| P1's exemptions | P1 has the brief's words. A kill, a pause, a slowdown and a stall of the host are rows of the fault model, each with its reason |
+| P1's exemptions | P1 has its original words. A kill, a pause, a slowdown and a stall of the host are rows of the fault model, each with its reason |
 | Images never leave the bus | No frame does. Gateways and replicas see single updates, which the README and the security page now say |
 | A stolen backup | It also has private variants, the gate's data and the last reports, so encrypt it |
 | The dashboard's credential | The page is public, since it holds the sign-in. Its figures are not |

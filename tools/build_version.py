@@ -4,7 +4,7 @@ import hashlib
 import subprocess
 from pathlib import Path
 
-RELEASE = "0.7.0"
+RELEASE = "0.8.0"
 
 
 def compute_version(root: Path = Path(__file__).parents[1]) -> str:
