@@ -6,7 +6,7 @@
 
 **Cause.** It took their gaps for pauses of the client. An unusual gap raises the mean gap only a little, so that recurring pauses stay unusual.
 
-**Fix.** A client that was paused catches up. If the arrivals since the previous unusual gap were unusually sparse too, their mean becomes the mean gap.
+**Fix.** A client that was paused catches up. If the previous unusual gap [was recent](bug-first-pause-of-a-surge-is-missed.md), and the arrivals since were unusually sparse too, their mean becomes the mean gap.
 
 **Limit.** The first gap after a surge cannot be told from a pause, so its frames can still be refused.
 

@@ -55,19 +55,29 @@ A smaller slack was not tried, since it risks late answers.
 | Without the slack | 100% | 99% | 97% | 79% | 71% |
 | With it | 99% | 92% | 81% | 67% | 52% |
 
-## Staggered batches
+## Staggered batches, which were removed
 
-Most of those refusals met two slow rows that had started together. So a lower priority's batch now starts on the last free worker only once another worker
-will be free within the wait that an urgent request can afford, or within an even share of a batch. It is only a delay, which ends if the queue needs the time. No slack was reduced.
+Most of those refusals met two slow rows that had started together. So a lower priority's batch was delayed on the last free worker, until another worker
+would be free within the wait that an urgent request can afford, or within an even share of a batch.
 
-Each cell is the share of hazards answered, and the goodput, on the same two workers at twice the capacity. The first row and the last have two or three seeds, and the others one.
+In virtual time, each cell is the share of hazards answered, and the goodput, on the same two workers at twice the capacity. The first row and the last have two or three seeds, and the others one.
 
 | A row, ms | 23 | 26 | 30 | 33 |
 | --- | --- | --- | --- | --- |
-| Before | 92-93%; 97% | 71-81%; 95% | 65-68%; 91% | 52-60%; 86% |
+| No staggering (kept) | 92-93%; 97% | 71-81%; 95% | 65-68%; 91% | 52-60%; 86% |
 | Refuse a lower request that would start too close to another | 97%; 96% | 96%; 84% | 92%; 62% | 92%; 52% |
 | Delay it, for as long as urgent requests need | 97%; 97% | 95%; 93% | 91%; 77% | 92%; 59% |
-| Delay it by an even share at most (chosen) | 97-99%; 97% | 92-95%; 93% | 73-79%; 87% | 67-75%; 72-78% |
+| Delay it by an even share at most | 97-99%; 97% | 92-95%; 93% | 73-79%; 87% | 67-75%; 72-78% |
 
-Refusing also failed at 70% of the capacity, where goodput with 26 ms rows fell from 82% to 63%; the delay leaves 81%. The unbounded delay would let one hazard in 10 s take a third of the answers.
-Four workers answer 95% or more at every row time, from 72% at worst, with the same goodput. What remains at 26 ms is mostly the second of two hazards that arrive together.
+Two real boxes, with and without the last rule, then got the same arrivals in alternating windows, on two cores of a busy machine. Each cell has the count with it, and then without.
+
+| A row, ms | Load | Hazards answered | Bad answers of all tasks |
+| --- | --- | --- | --- |
+| 22 | 2 | 113; 100 of 122 | 1,608; 1,503 of 2,871 |
+| 25 | 2 | 57; 61 of 82 | 1,272; 1,106 of 2,038 |
+| 30 | 2 | 65; 64 of 108 | 1,306; 1,221 of 2,136 |
+| 22 | 0.6 | 121; 117 of 122 | 83; 76 of 916 |
+| 25 | 0.6 | 83; 79 of 90 | 116; 86 of 669 |
+| 30 | 0.6 | 77; 67 of 89 | 132; 117 of 674 |
+
+It answered 28 more hazards of 613, and gave 408 more bad answers in all. `test_slow_rows_keep_80_percent_of_the_peak_beside_urgent_requests` fails with it.

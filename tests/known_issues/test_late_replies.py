@@ -30,7 +30,7 @@ def test_large_requests_of_three_priorities_keep_80_percent_of_the_peak():
     assert compute_goodput(requests, latencies_s, 1, 20) >= 0.8 * 0.97 * device.rows_per_s
 
 
-@mark_known_issue("of two urgent requests that arrive together, the second waits for a slow row")
+@mark_known_issue("an urgent request leaves the workers' slack, and lower priorities ignore that")
 def test_urgent_requests_are_answered_beside_an_overload_of_slow_rows():
     device, generator = Device(0.0005, 0.026, 2), np.random.default_rng(0)
     requests = draw_requests(generator, 2 * device.rows_per_s, 30, Request(0))

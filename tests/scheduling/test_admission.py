@@ -244,20 +244,19 @@ def test_urgent_requests_that_are_nearly_all_refused_exclude_no_lower_priority()
     assert simulate_large_urgent_requests(42)[0] > 0.7
 
 
-@pytest.mark.parametrize("worker_count", [2, 4])
+@pytest.mark.parametrize("row_s", [0.026, 0.03, 0.033])
 @pytest.mark.parametrize("seed", range(3))
-def test_slow_rows_are_staggered_for_urgent_requests(worker_count, seed):
-    device, generator = Device(0.0005, 0.026, worker_count), np.random.default_rng(seed)
+def test_slow_rows_keep_80_percent_of_the_peak_beside_urgent_requests(row_s, seed):
+    device, generator = Device(0.0005, row_s, 2), np.random.default_rng(seed)
     requests = draw_requests(generator, 2 * device.rows_per_s, 30, Request(0))
     requests = sorted(requests + draw_requests(generator, 7, 30, Request(0, 1, 1, 0.06)))
     latencies_s = simulate_requests(device, requests)
     assert not np.any(latencies_s > [request.timeout_s for request in requests])
-    assert np.isfinite(latencies_s[[request.priority == 1 for request in requests]]).mean() > 0.9
-    assert compute_goodput(requests, latencies_s, 1, 30) > 0.9 * device.rows_per_s
+    assert compute_goodput(requests, latencies_s, 1, 30) > 0.8 * device.rows_per_s
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_staggered_batches_are_on_time_although_the_speed_of_workers_varies(seed):
+def test_slow_rows_are_on_time_although_the_speed_of_workers_varies(seed):
     generator = np.random.default_rng([3, seed])
     device = Device(0.0005, generator.uniform(0.018, 0.035), int(generator.integers(2, 5)))
     requests = draw_requests(

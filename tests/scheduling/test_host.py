@@ -151,3 +151,12 @@ def test_recurring_pauses_of_a_client_that_catches_up_all_count_as_pauses():
         arrival_s = due_s + 0.99 * pause_s
         delays_s.append((arrivals.estimate_client_delay(arrival_s), arrival_s - due_s))
     assert all(estimate_s >= delay_s for estimate_s, delay_s in delays_s if delay_s > 0.01)
+
+
+@pytest.mark.parametrize("quiet_rate_per_s", [5, 20])
+def test_first_pause_in_a_surge_counts_whatever_preceded_the_surge(quiet_rate_per_s):
+    arrivals = Arrivals(DEADLINE_S)
+    for start_s, end_s, rate_per_s in [(0, 2, 250), (2, 300, quiet_rate_per_s), (300, 302, 250)]:
+        for arrival_s in np.arange(start_s, end_s, 1 / rate_per_s).tolist():
+            arrivals.estimate_client_delay(arrival_s)
+    assert arrivals.estimate_client_delay(302.12) >= 0.12

@@ -73,8 +73,9 @@ class Arrivals:
     def _record_gap(self, arrival_s: float, gap_s: float) -> float:
         """Return the mean interval, which is that since the last gap if no client caught up."""
         mean_s, start_s = self._mean_interval_s, arrival_s - gap_s
-        recent_mean_s = (start_s - self._gap_start_s) / self._arrival_count
-        if recent_mean_s > _PAUSE_FACTOR * mean_s:
+        elapsed_s = start_s - self._gap_start_s  # a long time may include the rate before a surge
+        recent_mean_s = elapsed_s / self._arrival_count
+        if elapsed_s < RATE_TIME_CONSTANT_S and recent_mean_s > _PAUSE_FACTOR * mean_s:
             mean_s = min(recent_mean_s, self._deadline_s)
         if _PAUSE_FACTOR * mean_s < gap_s < self._deadline_s:
             self._delayed_until_s = arrival_s + gap_s

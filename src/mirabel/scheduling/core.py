@@ -150,7 +150,6 @@ class ServingCore(Generic[R]):
         self._free_at_s = -math.inf  # the predicted or actual end of the batch that frees a worker
         self._offered_at_s = self._planned_at_s = -math.inf  # the last request; the plan's first
         self._reserved_until_s = -math.inf  # heavy routes are refused, so that training runs
-        self._staggered_until_s = -math.inf  # see `_stagger_batch`
         # As planned by the last wait: when the loop runs again, and when it reads input.
         self._wake_at_s = self._read_at_s = math.inf
         self._waiting_row_count_max = 0  # a row that joins a smaller batch leaves room in it
@@ -406,8 +405,6 @@ class ServingCore(Generic[R]):
         if self._running and self._is_parallel:
             # A worker wakes the caller. The timer tells a stopped process from a slow worker.
             until_s = now_s + host.guard_s * (not self._has_free_worker(now_s))
-            if now_s < self._staggered_until_s < until_s:
-                until_s = self._staggered_until_s
             may_defer_input = False
         elif self._running:
             until_s = completion_s
@@ -555,33 +552,8 @@ class ServingCore(Generic[R]):
         is_last = len(running) == self.latency.worker_count - 1  # the event loop may need its core
         if is_last and (self._withhold_worker(now_s) or self.can_postpone_batch(now_s)):
             return False
-        if is_last and self._priorities.is_active and self._stagger_batch(now_s):
-            return False
         # Requests that were admitted before a drain was planned may have no time for it.
         return not plan.is_draining or plan.compute_slack(now_s) < -self.host.guard_s
-
-    def _stagger_batch(self, now_s: float) -> bool:
-        """Delay a batch on the last free worker until another is soon free for a higher priority.
-
-        No batch is preempted, so slow rows that start together leave an urgent request no worker.
-        """
-        plan, host, latency = self._plan, self.host, self.latency
-        priority = min([entry.priority for entry in plan.batches[0].entries], default=0)
-        higher_s = self._priorities.get_higher_timeout(priority)
-        if plan.is_draining or higher_s == math.inf:
-            return False
-        due_s = higher_s - math.sqrt(higher_s / self._deadline_s) * host.margin_s
-        wait_max_s = (due_s - latency.row_s) / (1 + _WORKER_SLACK_FRACTION) - latency.overhead_s
-        if not 0 < wait_max_s < (duration_s := latency.predict_duration(1)):
-            return False
-        # Evenly staggered batches keep every worker busy. A shorter wait would cost throughput.
-        wait_max_s = max(wait_max_s, duration_s / latency.worker_count)
-        until_s = min([batch.end_s for batch in self._running]) - wait_max_s
-        slack_s = _WORKER_SLACK_FRACTION * (plan.predict_end(until_s) - until_s)
-        if until_s <= now_s or plan.compute_slack(until_s) < slack_s:
-            return False
-        self._staggered_until_s = until_s
-        return True
 
     def _withhold_worker(self, now_s: float) -> bool:
         """Leave the last free worker's core to training, while no admitted request needs it.
