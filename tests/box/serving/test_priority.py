@@ -2,6 +2,7 @@
 
 import os
 import re
+import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
+    WorkerPlacement,
     compute_crowded_wait,
     generate_spare_fractions,
     leave_occupied_core,
@@ -80,3 +82,25 @@ def test_worker_leaves_the_core_of_another_and_stays_unpinned(monkeypatch):
     assert masks == []
     leave_occupied_core({min(cores)})
     assert masks == [cores - {min(cores)}, cores]
+
+
+@pytest.mark.parametrize(
+    ("cpu_s", "wait_s", "expected_s"),
+    [(0.005, 0.05, [1, 40]), (0.001, 0.005, [1, 2, 40]), (0.03, 0.03, [1, 2, 40])],
+)
+def test_workers_stop_moving_for_a_while_after_a_move_has_starved_one(
+    monkeypatch, cpu_s, wait_s, expected_s
+):
+    placement, moves_s, clock = WorkerPlacement(), [], types.SimpleNamespace(now_s=0, cpu_s=0)
+    clock.monotonic, clock.thread_time = lambda: clock.now_s, lambda: clock.cpu_s
+    monkeypatch.setattr("mirabel.box.serving.priority.time", clock)
+    monkeypatch.setattr("mirabel.box.serving.priority._get_current_core", lambda: 0)
+    monkeypatch.setattr(
+        "mirabel.box.serving.priority.leave_occupied_core",
+        lambda cores: moves_s.append(clock.now_s) or 1,
+    )
+    for clock.now_s in (1, 2, 40):
+        with placement.occupy_core(), placement.occupy_core():
+            clock.now_s += cpu_s + wait_s
+            clock.cpu_s += cpu_s
+    assert moves_s == expected_s

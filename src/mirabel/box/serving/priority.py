@@ -7,6 +7,7 @@ import math
 import os
 import platform
 import struct
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -21,6 +22,9 @@ _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _CROWDED_WAIT_S = 0.0015
 _STAT_BYTES_MAX = 1 << 16  # about 600 cores
 _WORKER_NICENESS = 2
+# A moved worker was starved if it waited this long, and this multiple of its CPU time.
+_STARVED_WAIT_S, _STARVED_WAIT_FACTOR = 0.01, 2.0
+_MOVE_BACKOFF_S = 30.0
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -74,6 +78,30 @@ def leave_occupied_core(occupied_cores: set[int]) -> int:
             os.sched_setaffinity(0, cores)
     core: int = _get_current_core()
     return core
+
+
+class WorkerPlacement:
+    """Keeps workers on separate cores, unless a program of a higher priority starves them there."""
+
+    def __init__(self) -> None:
+        self._occupied_cores: list[int] = []  # on which the running batches began to compute
+        self._backoff_until_s = -math.inf
+
+    @contextlib.contextmanager
+    def occupy_core(self) -> Iterator[None]:
+        core, start_s = _get_current_core(), time.monotonic()
+        if is_moving := core in self._occupied_cores and start_s > self._backoff_until_s:
+            cpu_start_s = time.thread_time()
+            core = leave_occupied_core(set(self._occupied_cores))
+        self._occupied_cores.append(core)
+        try:
+            yield
+        finally:
+            self._occupied_cores.remove(core)
+        if is_moving:
+            end_s, cpu_s = time.monotonic(), time.thread_time() - cpu_start_s
+            if end_s - start_s - cpu_s > max(_STARVED_WAIT_S, _STARVED_WAIT_FACTOR * cpu_s):
+                self._backoff_until_s = end_s + _MOVE_BACKOFF_S
 
 
 def set_real_time_level(thread_id: int, level: int) -> None:

@@ -3,12 +3,11 @@
 Only the event loop uses the plan, the sockets and the counters. See journal/one-worker-per-core.md.
 """
 
-import contextlib
 import logging
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from mirabel.box.serving.batches import (
@@ -20,7 +19,7 @@ from mirabel.box.serving.batches import (
 )
 from mirabel.box.serving.decoders import Decoders
 from mirabel.box.serving.device import Completion, Device
-from mirabel.box.serving.priority import leave_occupied_core, yield_to_event_loop
+from mirabel.box.serving.priority import WorkerPlacement, yield_to_event_loop
 from mirabel.box.serving.reservations import Reservation
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.plan import Batch
@@ -52,7 +51,7 @@ class WorkerPool:
         self._ended: deque[tuple[Batch[Inference], list[Inference], Completion]] = deque()
         self._reservation: Reservation | None = None  # while it has every worker
         self._running_count = 0
-        self._occupied_cores: list[int] = []  # on which the running batches began to compute
+        self._placement = WorkerPlacement()
 
     def is_busy(self) -> bool:
         return bool(self._running_count or self._reservation)
@@ -84,14 +83,6 @@ class WorkerPool:
             selected = loaded.stable if batch.is_stable and loaded.stable else loaded
             self._executor.submit(self._run_batch, selected, batch)
 
-    @contextlib.contextmanager
-    def _occupy_core(self) -> Iterator[None]:
-        self._occupied_cores.append(core := leave_occupied_core(set(self._occupied_cores)))
-        try:
-            yield
-        finally:
-            self._occupied_cores.remove(core)
-
     def _run_batch(self, loaded: LoadedModel, batch: Batch[Inference]) -> None:
         requests = [entry.request for entry in batch.entries]
         started_at_s, result, decode_s = time.monotonic(), None, 0.0
@@ -99,7 +90,7 @@ class WorkerPool:
             if any(request.images for request in requests):
                 decode_images(loaded.model, requests, self._decoders)
                 decode_s = time.monotonic() - started_at_s
-            with self._occupy_core():
+            with self._placement.occupy_core():
                 result = compute_batch(loaded, requests or [create_probe(loaded.model, 1)])
         except Exception:  # each request gets status 500
             logger.exception("inference_failed", extra={"version": loaded.version})
