@@ -1,7 +1,9 @@
 # Notes on single bugs
 
-These were written for 0.4.0. Each says who found the bug, how it showed, its cause, its fix and its test. "Open" marks a bug with no fix, and
-"partly open" one whose fix leaves a case in the [known issues](../README.md#known-issues).
+Each note says who found the bug, how it showed, its cause, its fix and its test. "Open" marks a bug with no fix, and
+"partly open" one whose fix leaves a case in the [known issues](../README.md#known-issues). The [fault model](../docs/promises.md#the-fault-model) has the limits that no change can remove.
+
+The first list was written for 0.4.0. "Open in 0.4.0" marks a case that its note leaves open, and that the known issues no longer list.
 
 - [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
 - [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
@@ -18,14 +20,14 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
 - [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
-- [Timely updates missed their round when the replicas' backlog outlasted 20 s (partly open)](bug-backlog-outlasts-grace.md)
+- [Timely updates missed their round when the replicas' backlog outlasted 20 s (partly open in 0.4.0)](bug-backlog-outlasts-grace.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [`backup` never succeeded if a file took over 3 s to read](bug-backup-read-timeout.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
 - [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
-- [A backbone that subtracts its batch's minimum was accepted (partly open)](bug-batch-minimum-accepted.md)
+- [A backbone that subtracts its batch's minimum was accepted (partly open in 0.4.0)](bug-batch-minimum-accepted.md)
 - [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
 - [A booting box replied late (partly open)](bug-booting-box-replies-late.md)
 - [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
@@ -45,12 +47,12 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A rollback through a distant follower committed the round that it should skip](bug-command-fence-starts-a-close.md)
 - [`gate-data` always failed if its replication outlasted a round](bug-command-transfer-outlasts-round.md)
 - [Earlier commits were drawn at a replica's restart](bug-commits-are-drawn-at-the-restart.md)
-- [A comparison whose operand wraps is exported wrongly, unless that is an int64 constant (open)](bug-comparison-operand-wraps.md)
+- [A comparison whose operand wraps is exported wrongly, unless that is an int64 constant (open in 0.4.0)](bug-comparison-operand-wraps.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
 - [`convert-dataset` permuted the classes of a model from 0.3.0](bug-converted-dataset-permutes-classes.md)
-- [A crash of three coordinators stalled a box on the same machine (open)](bug-coordinator-crash-stalls-a-box.md)
+- [A crash of three coordinators stalled a box on the same machine (see the fault model)](bug-coordinator-crash-stalls-a-box.md)
 - [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
 - [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
@@ -68,7 +70,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A dataset replaced the input datatype of a model file](bug-dataset-replaced-input-datatype.md)
 - [`fit` refused a dataset with 150 labels of a kept task](bug-datatype-check-counted-only-gate-rows.md)
 - [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
-- [A dead box kept its rates, and was explained as making no attempt (partly open)](bug-dead-box-still-counts.md)
+- [A dead box kept its rates, and was explained as making no attempt (see the fault model)](bug-dead-box-still-counts.md)
 - [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
 - [Decoding was not limited to 30% of the server's time (partly open)](bug-decoding-time-share.md)
 - [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
@@ -85,7 +87,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
 - [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
-- [A database whose copy could not be checked counted as intact (partly open)](bug-failed-copy-counts-as-intact.md)
+- [A database whose copy could not be checked counted as intact (partly open in 0.4.0)](bug-failed-copy-counts-as-intact.md)
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
 - [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
@@ -108,7 +110,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A flood through a shared uplink was dropped 3 s after the round's end](bug-grace-ignores-arriving-uploads.md)
 - [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
-- [After all replicas restart, one database that hangs etcd can block the fleet (open)](bug-hanging-database-blocks-a-restart.md)
+- [After all replicas restart, one database that hangs etcd can block the fleet (open in 0.4.0)](bug-hanging-database-blocks-a-restart.md)
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
 - [A peer's hung database check kept an intact replica from starting](bug-hung-check-blocks-a-restart.md)
@@ -121,7 +123,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
 - [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
 - [INT8 probabilities differ from the float model's (no bug)](bug-int8-probabilities-differ.md)
-- [Two damaged databases were not rebuilt from a lagging intact one (partly open)](bug-intact-log-behind-snapshots.md)
+- [Two damaged databases were not rebuilt from a lagging intact one (partly open in 0.4.0)](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
@@ -144,11 +146,11 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
 - [Throttled boxes refuse late after a pause (partly open)](bug-late-refusals-after-a-pause.md)
 - [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
-- [Some late refusals were counted twice, and others not at all (partly open)](bug-late-refusals-miscounted.md)
+- [Some late refusals were counted twice, and others not at all (see the fault model)](bug-late-refusals-miscounted.md)
 - [A box's late report changed what `explain` said about a decided round](bug-late-report-changes-explanation.md)
 - [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
-- [Four limits of what replicas can know (open)](bug-limits-of-a-minority.md)
+- [Four limits of what replicas can know (see the fault model)](bug-limits-of-a-minority.md)
 - [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
 - [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
@@ -157,7 +159,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [One logarithm made a SiLU network four times slower](bug-logarithm-slowed-silu-network.md)
 - [A network with `LogSigmoid` activations is three times slower than with 0.3.0](bug-logsigmoid-activations-are-slower.md)
 - [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
-- [With a round trip of 1 s, uploads miss a quorum that returns beside a silent replica (open)](bug-long-round-trip-misses-returned-quorum.md)
+- [With a round trip of 1 s, uploads miss a quorum that returns beside a silent replica (fixed since)](bug-long-round-trip-misses-returned-quorum.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [A round whose updates were all corrupt was skipped for `no_updates`](bug-lost-updates-reported-as-none.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
@@ -180,7 +182,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [`[None, None, None]` among masks was read as no class](bug-none-mask-read-as-no-class.md)
 - [An upgrade permuted classes that were NumPy scalars](bug-numpy-class-ids-permuted.md)
 - [A box that is too old for the current version refuses everything after a reboot (open)](bug-old-box-refuses-after-reboot.md)
-- [A rollback through a replica of 0.3.0 committed the round that it should skip (partly open)](bug-old-command-fence-starts-a-close.md)
+- [A rollback through a replica of 0.3.0 committed the round that it should skip (partly open in 0.4.0)](bug-old-command-fence-starts-a-close.md)
 - [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
 - [After a restore, old late requests were reported as new](bug-old-late-requests-after-restore.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
@@ -227,7 +229,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
 - [An overloaded real-time box on one core loaded no new version](bug-real-time-loader-starves.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
-- [A rebuild of five replicas overwrote both intact databases (partly open)](bug-rebuild-overwrites-intact-databases.md)
+- [A rebuild of five replicas overwrote both intact databases (partly open in 0.4.0)](bug-rebuild-overwrites-intact-databases.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
 - [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
@@ -254,11 +256,11 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
-- [A box that restarted in an outage reported too rarely to resend its update (partly open)](bug-restarted-box-misses-returned-quorum.md)
+- [A box that restarted in an outage reported too rarely to resend its update (partly open in 0.4.0)](bug-restarted-box-misses-returned-quorum.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
 - [After a restore, a box that another directory revoked leaves the rule of three](bug-restore-forgets-a-revoked-box.md)
-- [After a restore, the rule of three ignored boxes that first reported after the backup (partly open)](bug-restore-forgets-later-boxes.md)
+- [After a restore, the rule of three ignored boxes that first reported after the backup (partly open in 0.4.0)](bug-restore-forgets-later-boxes.md)
 - [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
 - [A restore forgot parked boxes](bug-restore-parked-boxes.md)
@@ -283,7 +285,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
-- [A running damaged member overwrote the only intact database (partly open)](bug-running-damaged-member-overwrites.md)
+- [A running damaged member overwrote the only intact database (partly open in 0.4.0)](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
 - [A parameter with no dimensions crashed `fit`](bug-scalar-parameter-crashes-adam.md)
@@ -342,7 +344,7 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Two sparse rows hid a constant that differed in each process](bug-two-rows-hide-a-random-constant.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
-- [A clean camera that moved to a variant without labels stayed there (partly open)](bug-unlabelled-camera-stays-on-variant.md)
+- [A clean camera that moved to a variant without labels stayed there (partly open in 0.4.0)](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
@@ -350,11 +352,11 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
 - [`images.data` and `torch.tensor([tensor])` became constants of the exported graph](bug-untraced-copy-becomes-constant.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
-- [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
+- [An update with a receipt that every disk has lost is not counted (see the fault model)](bug-update-lost-on-every-disk.md)
 - [A stored update was not resent to a round that was held open](bug-update-not-resent-after-round-end.md)
 - [An upgrade keeps three kinds of faulty state that 0.2.0 stored (open)](bug-upgrade-keeps-faulty-state.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
-- [After a gap in coverage on a slow link, an upload stays stalled and repeats bytes (open)](bug-upload-stalls-after-a-coverage-gap.md)
+- [After a gap in coverage on a slow link, an upload stays stalled and repeats bytes (fixed since)](bug-upload-stalls-after-a-coverage-gap.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
 - [A damaged replica that waited for a silent one did not report its damage](bug-waiting-reason-omits-damage.md)
@@ -364,8 +366,8 @@ These were written for 0.4.0. Each says who found the bug, how it showed, its ca
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
 - [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
-- [`//`, `%` and `atan2` were served wrongly (partly open)](bug-wrongly-exported-operators.md)
-- [An INT8 model with an integer `clamp` loses INT8 at the upgrade (open)](bug-clamp-cast-renames-ranges.md)
+- [`//`, `%` and `atan2` were served wrongly (partly open in 0.4.0)](bug-wrongly-exported-operators.md)
+- [An INT8 model with an integer `clamp` loses INT8 at the upgrade (open in 0.4.0)](bug-clamp-cast-renames-ranges.md)
 
 ## Fixed in 0.6.0
 
