@@ -22,6 +22,13 @@ def test_error_names_the_target_and_not_the_temporary_file(tmp_path):
         write_atomically(tmp_path / "missing" / "state", b"")
 
 
+def test_failed_rename_names_only_the_target(tmp_path):
+    (tmp_path / "state").mkdir()
+    with pytest.raises(IsADirectoryError, match=r"directory: '[^']*/state'$"):
+        write_atomically(tmp_path / "state", b"")
+    assert [path.name for path in tmp_path.iterdir()] == ["state"]
+
+
 def test_data_directory_is_exclusive_and_versioned(tmp_path):
     descriptor = open_data_directory(tmp_path, "example", 2)
     with pytest.raises(OperationError, match="in use"):

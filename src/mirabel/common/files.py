@@ -126,7 +126,10 @@ def open_replacement(path: Path, *, durable: bool = True, mode: int = 0o644) -> 
             if durable:
                 file.flush()
                 os.fsync(descriptor)
-        temporary_path.replace(path)
+        try:
+            temporary_path.replace(path)
+        except OSError as error:  # a random name would make each failure look like a new cause
+            raise OSError(error.errno, error.strerror, str(path)) from None
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
