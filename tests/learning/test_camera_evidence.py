@@ -150,6 +150,36 @@ def test_first_labels_of_mistakes_alone_move_no_camera(condition, expected, seed
         assert (bus.get_models(), bus.selector.is_alarmed) == ((expected,) * 2, False)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("condition", "expected"), [("day", False), ("tilt", True)])
+def test_labels_of_more_mistakes_than_usual_alarm_after_hours_with_none(condition, expected, seed):
+    bus = Bus(seed, offers=())
+    bus.request_count = 20 * 3600 * 8
+    bus.run(30 if expected else 600, condition, labelled=(FRONT, REAR), only_mistakes=True)
+    assert bus.selector.is_alarmed == expected
+
+
+def test_lower_error_rate_of_a_new_version_does_not_delay_an_alarm_by_mistakes():
+    bus = Bus(offers=())
+    bus.request_count = 20 * 3600 * 8
+    bus.run(10, "day", labelled=(FRONT, REAR), only_mistakes=True)
+    bus.start_version(error_rates=(0.04,))
+    bus.run(80, "tilt", labelled=(FRONT, REAR), only_mistakes=True)
+    assert bus.selector.is_alarmed
+
+
+def test_batch_of_earlier_mistakes_raises_no_alarm():
+    bus = Bus(offers=())
+    for _ in range(4):
+        bus.run(20, "day")
+        bus.request_count += 2000
+        for _ in range(5):
+            frames, indices = draw_frames(bus.generator, "day", 400)
+            bus.post_labels(FRONT, frames, indices, only_mistakes=True)
+        bus.run(TICK_S, "day")
+        assert not bus.selector.is_alarmed
+
+
 def test_first_labels_of_more_mistakes_than_usual_raise_an_alarm():
     bus = Bus(offers=())
     bus.run(30, "tilt", labelled=(FRONT, REAR), only_mistakes=True)
