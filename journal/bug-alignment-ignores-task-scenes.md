@@ -11,7 +11,7 @@ count toward the mix and the confidence. The same run then erred on 13% against 
 
 **Format.** A further tensor, or further rows of this one, would break older boxes. A task's shares add up to 1, so the mean of its slopes is free, and the ridge left it at zero. It now holds the offset, and the intercept cancels it, so older boxes compute what they did.
 
-**Cost.** A model that an older release anchored has no offsets. It aligns only cameras whose tasks together have 80% of the gate's rows, until the next `publish`. A camera that only counts or detects, in its own scenes, no longer aligns.
+**Cost.** A model that an older release anchored has no offsets. It aligns only cameras whose tasks together have 80% of the gate's rows, until the next `publish`. That also stops tasks that share their scenes and only have partial labels, since such a model does not show which case it is. A camera that only counts or detects, in its own scenes, no longer aligns.
 
 **Open.** Cameras with different scenes for the same task still share one target. That was not measured.
 

@@ -18,4 +18,7 @@ In two of the three, the variant is still as confident while it loses 6 to 9 poi
 **No rule can cover every such drift.** If only the meaning of the classes changed, the frames during and after it have one distribution. A timeout would end the variant in both cases, and a bus gets a few labels a day, so it would
 forgo most of the gain of a lasting tilt.
 
+**With labels** the end is late too, since a trial has 32 rows and runs every 30 s. After a turn by 90 degrees had ended, three real boxes with ResNet-18 got 12 labels a second. Two still had the variant after 40 s,
+and lost 14 and 15 points. 0.7.0 lost 11 and 12.
+
 **Test.** `test_variant_ends_with_a_drift_that_keeps_the_signature` is expected to fail.

@@ -32,3 +32,12 @@ def test_wrong_labels_of_a_clean_camera_alarm_beside_a_variant_of_scales():
         pytest.fail("the night camera did not move to variant 1")
     box.run(120, {0: [0.7, 0.1], 1: [0.95, 0.95]}, brightnesses)
     assert 1 in box.selector.alarms.list_tasks()
+
+
+@mark_known_issue("labels with no right answer count only if they outnumber the usual errors")
+def test_few_labels_of_a_drift_in_which_every_answer_is_wrong_raise_an_alarm():
+    box = Box()
+    for second in range(1, 121):
+        box.selector.request_counts = [20 * second, 0]
+        box.run(1, [1.0])
+    assert box.selector.is_alarmed
