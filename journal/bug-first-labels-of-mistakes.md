@@ -11,7 +11,7 @@ were chosen. They still train. A random sample loses only the labels that preced
 
 **What failed.** We first ignored all labels before the first right answer. A box that boots into a drift in which the stable model is always wrong then raised no alarm, and 35 tests failed.
 Counting only since the boot failed too, as an independent test of these fixes (a model) found. After 9,000 requests with no label, the classes changed their meaning and 30% of the answers got labels. No box alarmed in 70 s,
-and none answered correctly, against 72% in 0.7.0. So the labels also count once they exceed the usual errors by half in two consecutive windows. One window would take a batch of earlier mistakes for a drift.
+and none answered correctly, against 72% in 0.7.0. So the labels also count once they exceed the usual errors by a fifth in two consecutive windows. One window would take a batch of earlier mistakes for a drift. A margin of a half missed that drift on two of three boxes, since the predicted error rate is already an upper bound.
 
 **Open.** Let a box label every mistake of a model that errs on 5%, and one right answer in a hundred. That gives 84% wrong labels, on 6% of the requests. So does a random 6% of the requests, in a drift with 84% errors.
 The outcomes and counts are equal, so no rule on them can move the second camera and keep the first. The same holds for the first mistakes that follow a random sample. A label would have to state how it was chosen,

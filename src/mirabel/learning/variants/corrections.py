@@ -16,7 +16,7 @@ _WRONG_COUNT_MIN = 12
 # Labels may begin hours after the boot, so they are also compared with the usual errors in windows.
 # One batch of earlier mistakes exceeds those of one window, so consecutive windows must.
 _WINDOW_LABEL_COUNT_MIN, _WINDOW_ERROR_COUNT_MIN = 32, 16
-_EXCESS_RATIO_MIN, _EXCESS_WINDOW_COUNT_MIN = 1.5, 2
+_EXCESS_RATIO_MIN, _EXCESS_WINDOW_COUNT_MIN = 1.2, 2
 
 
 class _Window(NamedTuple):
