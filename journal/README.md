@@ -61,6 +61,7 @@ The other entries follow, by subject.
 - [The optimiser on the box](local-optimizer.md)
 - [Re-centring the first layer at a drift](recentering.md)
 - [The first steps of a drift](first-steps-of-a-drift.md)
+- [What 0.8.0 keeps of the gains of 0.5.0](gains-of-0.8.0.md)
 - [The length of the update that founds a variant](founding-update.md)
 - [From the average to the next version](server-step.md)
 - [How much each update counts](aggregation-weights.md)
