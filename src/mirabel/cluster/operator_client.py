@@ -275,10 +275,25 @@ class OperatorClient:
         return True
 
     def freeze_fleet(self) -> FleetState:
-        return self.record_state(self._call("POST", "/v1/admin/freeze", FleetState))
+        return self._change_frozen("freeze")
 
     def resume_fleet(self) -> FleetState:
-        return self.record_state(self._call("POST", "/v1/admin/resume", FleetState))
+        return self._change_frozen("resume")
+
+    def _change_frozen(self, action: str) -> FleetState:
+        revisions: list[int] = []
+        reply = self._send_retried("POST", f"/v1/admin/{action}", on_revision=revisions.append)
+        state = self.record_state(msgspec.json.decode(reply, type=FleetState))
+        self._finish_command(*revisions)
+        return state
+
+    def _finish_command(self, revision: int) -> None:
+        """A command has taken effect with `revision`, so no other that was sent with it can."""
+        with contextlib.suppress(OSError, InputError):
+            for name, intent in self._records.read_withdrawal_intents().items():
+                if intent.revision == revision:
+                    self._records.remove_withdrawal_intent(name)
+        self.resolve_intents()
 
     def read_small_steps(self) -> SmallStepsState:
         return self._call("GET", "/v1/small-steps", SmallStepsState)
@@ -315,28 +330,26 @@ class OperatorClient:
     ) -> Iterator[bytes]:
         """Yield the reply, which the block records. With no reply, the command's intent remains."""
         names: list[str] = []
+        revisions: list[int] = []
 
         def write_intent(revision: int) -> None:
+            revisions.append(revision)
             intent = WithdrawalIntent(revision, target_version, time.time())
             with contextlib.suppress(OSError):  # the record of the reply warns
                 names.append(self._records.write_withdrawal_intent(intent))
 
-        def remove_intent() -> None:
-            with contextlib.suppress(OSError):
-                for name in names:
-                    self._records.remove_withdrawal_intent(name)
-
         try:
             reply = self._send_retried("POST", path, body, REPLY_TIMEOUT_S, None, write_intent)
         except RequestRefusedError:
-            remove_intent()
+            with contextlib.suppress(OSError):
+                for name in names:
+                    self._records.remove_withdrawal_intent(name)
             # An earlier attempt or command, or the dashboard, may have withdrawn the model.
             with contextlib.suppress(OperationError):
                 self.record_statuses(self.get_statuses().values())
             raise
         yield reply
-        remove_intent()
-        self.resolve_intents()
+        self._finish_command(*revisions)
 
     def _record_own_withdrawal(
         self, state: FleetState, target_version: int | None = None
@@ -357,16 +370,25 @@ class OperatorClient:
         return state
 
     def record_statuses(self, statuses: Iterable[ReplicaStatus | ReplicaUnavailableError]) -> None:
-        states = [x.fleet for x in statuses if isinstance(x, ReplicaStatus) and x.fleet]
-        if states:
-            self.record_state(max(states, key=lambda state: state.command_count))
+        replies = [item for item in statuses if isinstance(item, ReplicaStatus)]
+        states = [item.fleet for item in replies if item.fleet]
+        if not states:
+            return
+        state = max(states, key=lambda item: item.command_count)
+        # A replica before 0.8.0 states neither a count nor an id.
+        is_current = any(
+            x.ready and x.fleet and (x.fleet.command_count or x.fleet.withdrawals.instance_id)
+            for x in replies
+            if not x.fault
+        )
+        self.record_withdrawals(state.withdrawals, state.command_count, is_current)
 
     def record_withdrawals(
         self, withdrawals: Withdrawals, command_count: int, is_current: bool = False
     ) -> None:
         """Copy the fleet's record, whoever made the withdrawals, and resolve the intents in it.
 
-        `is_current` states that a majority has just confirmed `command_count`.
+        `is_current` states that `command_count` is from a replica that has a majority.
         """
         with warn_if_unrecorded("the models"), contextlib.suppress(InputError):
             self._records.write_withdrawals(withdrawals)

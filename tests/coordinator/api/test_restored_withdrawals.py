@@ -7,6 +7,7 @@ import time
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.cluster.backups import import_records, prepare_restore, write_backup
 from mirabel.cluster.change_records import ChangeRecords, WithdrawalIntent
@@ -246,7 +247,7 @@ async def test_restore_repeats_a_withdrawal_whose_reply_was_lost(
 
 
 @pytest.mark.parametrize("is_canary", [False, True])
-@pytest.mark.parametrize("proof", ["command", "backup"])
+@pytest.mark.parametrize("proof", ["command", "backup", "status"])
 async def test_restore_repeats_no_withdrawal_that_is_known_to_have_failed(
     replica, monkeypatch, is_canary, proof
 ):
@@ -256,8 +257,38 @@ async def test_restore_repeats_no_withdrawal_that_is_known_to_have_failed(
         await run_command(replica, "freeze")
     else:
         monkeypatch.setattr("mirabel.cluster.operator_client.REPLY_TIMEOUT_S", 0.0)
-        await save_backup(replica)
+        await (save_backup(replica) if proof == "backup" else run_command(replica, "status"))
     assert await list_restored_digests(replica, path) != good_digests
+
+
+@pytest.fixture
+def bootstrap_without_id(monkeypatch):
+    """A fleet that an earlier release bootstrapped never gets an id."""
+    monkeypatch.setattr(Withdrawals, "create_instance", Withdrawals)
+
+
+@pytest.mark.parametrize("words", [("freeze",), ("rollback", "2")])
+async def test_command_with_the_same_revision_disproves_an_intent_in_a_fleet_with_no_id(
+    bootstrap_without_id, replica, monkeypatch, words
+):
+    assert not (await asyncio.to_thread(replica.operator.freeze_fleet)).withdrawals.instance_id
+    path, command, first_digests = await publish_bad_model(replica, is_canary=False)
+    await interrupt_command(monkeypatch, command, has_effect=False)
+    await run_command(replica, *words)
+    assert await list_restored_digests(replica, path) != first_digests
+
+
+@pytest.mark.parametrize("source", ["recent", "not_ready", "older_release"])
+async def test_status_that_may_be_outdated_disproves_no_intent(replica, source):
+    [status] = (await asyncio.to_thread(replica.operator.get_statuses)).values()
+    if source == "older_release":  # it omits both fields, whatever commands have run
+        state = replace(status.fleet, withdrawals=Withdrawals(), command_count=0)
+        status = replace(status, fleet=state)
+    records = ChangeRecords(replica.operator.config_file)
+    time_s = time.time() if source == "recent" else 0.0
+    records.write_withdrawal_intent(WithdrawalIntent(status.fleet.command_count, 1, time_s))
+    replica.operator.record_statuses([replace(status, ready=source != "not_ready")])
+    assert records.read_withdrawal_intents()
 
 
 async def test_restore_repeats_no_refused_command(replica):
