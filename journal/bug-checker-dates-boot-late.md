@@ -15,4 +15,4 @@ since it would hide a box that loses its model while it drains.
 The check now adds the same defaults (`test_manifest_of_0_4_0_equals_the_one_that_the_command_prints`).
 
 The one run with pauses, on two cores, also reported `export_differs` and `uncommitted_version` for one version, and `labels lost` for one box. The run with no pause did not.
-Its record was not kept, so the cause is unknown.
+Those were [errors of the check](bug-checker-reports-lost-labels.md) too.

@@ -4,6 +4,7 @@ import os
 import threading
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
 
 import msgspec
 import numpy as np
@@ -14,9 +15,25 @@ from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.model import load_model
 from mirabel.wire.manifest import Manifest
 from tools.promise_check import model as checker_model
+from tools.promise_check import recorder
 from tools.promise_check.cluster import copy_extents
 from tools.promise_check.evidence import Export, Result
-from tools.promise_check.history import NO_REPLY, Fault, History, Inference, Stall, Traffic
+from tools.promise_check.fleet_client import FleetClient
+from tools.promise_check.history import (
+    NO_REPLY,
+    BoxDisk,
+    Fault,
+    History,
+    Inference,
+    ManifestView,
+    Stall,
+    StoredLabel,
+    StoredUpdate,
+    Traffic,
+    UsedLabels,
+)
+from tools.promise_check.label_checks import check_label_use
+from tools.promise_check.label_observer import LabelObserver
 from tools.promise_check.model_checks import check_steps
 from tools.promise_check.round_checks import add_default_fields
 from tools.promise_check.serving_checks import (
@@ -197,3 +214,63 @@ def test_manifest_of_0_4_0_equals_the_one_that_the_command_prints():
     assert add_default_fields(stored) == printed
     printed["rejected"][0]["dropped_label_count"] = 1
     assert add_default_fields(stored) != add_default_fields(printed)
+
+
+async def test_recorder_that_missed_several_rounds_still_reads_every_manifest(tmp_path):
+    async def get_manifests(url):
+        numbers = range(int(url.partition("after=")[2]) + 1, client.round)
+        return [{"round": number, "version": number + 1, "variants": []} for number in numbers]
+
+    cluster = MagicMock(history=History(1, Traffic()))
+    cluster.list_node_ids = lambda role: ["coordinator-0"] * (role == "coordinator")
+    client = FleetClient(cluster, None, tmp_path, 0)
+    client._get_json = get_manifests
+    for client.round in (3, 12):
+        await client.poll_manifests(max(0, client.round - 4))
+    assert list(cluster.history.get_manifests()) == list(range(1, 12))
+
+
+@pytest.mark.parametrize("update_period", [0, 2])
+@pytest.mark.parametrize("report_period", [5, 20, None])
+async def test_drain_awaits_the_report_of_a_starved_box(monkeypatch, update_period, report_period):
+    """It reports at its ninth review, and reviews every two periods while rounds are slow."""
+
+    def run_period(_):
+        if sleep.await_count == update_period + 1:
+            used = (UsedLabels(0, []), UsedLabels(1, []))
+            disk.updates.append(StoredUpdate(1, "uncounted", 1, False, *used))
+        disk.dropped_count += sleep.await_count == report_period
+
+    disk = BoxDisk("box-0000", [StoredLabel(1, 0, 0, 0, 1, 0)])  # its segment is gone
+    history = History(1, Traffic(), box_disks=[disk])
+    monkeypatch.setattr(recorder.asyncio, "sleep", sleep := AsyncMock(side_effect=run_period))
+    await recorder.drain_labels(history, MagicMock())
+    for _ in range(2):  # the fleet is frozen and stopped
+        await sleep(0)
+    check_label_use(history, {}, result := Result())
+    assert ("labels lost" in result.violations) == (report_period is None)
+
+
+@pytest.mark.parametrize("is_counted", [False, True])
+@pytest.mark.parametrize(("dropped_count", "is_lost"), [(1, False), (0, True)])
+def test_only_labels_that_0_4_0_evicted_need_no_report(
+    tmp_path, is_counted, dropped_count, is_lost
+):
+    """The log has lost segment 1 before the upgrade, and segment 2 after it."""
+    (tmp_path / "labels").mkdir()
+    for name in ("box.log", "labels/000000000002", "labels/000000000003"):
+        (tmp_path / name).touch()
+    history = History(1, Traffic())
+    observer = LabelObserver(history, "box-0000", tmp_path, tmp_path / "box.log")
+    observer.record_upgrade()
+    (tmp_path / "labels/000000000002").unlink()
+    observer.read_files()
+    disk, positions = observer.disk, [(number << 36) + 1 for number in (1, 2, 3)]
+    disk.labels = [StoredLabel(position, 0, 0, 0, 1, 0) for position in positions]
+    disk.updates = [StoredUpdate(1, "a", 1, False, UsedLabels(0, []), UsedLabels(positions[2], []))]
+    disk.dropped_count = dropped_count
+    updates = [{"box_id": "box-0000", "digest": "a"}] * is_counted
+    manifest = {"round": 1, "reason": None, "updates": updates}
+    history.manifest_views.append(ManifestView("coordinator-0", 0, 0, [manifest]))
+    check_label_use(history, {}, result := Result())
+    assert ("labels lost" in result.violations) == is_lost

@@ -170,6 +170,8 @@ class DeploymentSchedule(FaultSchedule):
             self._begin_step(f"upgrade {node_id}")
             fault = await cluster.stop_node(node_id, kind)
             cluster.node_executables[node_id] = EXECUTABLE
+            if observer := cluster.label_observers.get(node_id):
+                observer.record_upgrade()
             await cluster.restart_node(fault, "kept")
 
         await self._prepare_snapshots()

@@ -42,6 +42,7 @@ class FleetClient:
         self._variants_by_version: dict[int, list[dict]] = {1: []}
         self.leader_id = replica_ids[0]
         self.round = self.version = self.exported_version = 0
+        self._listed_round = 0  # every manifest up to it has been read
         self.round_end_s = 0.0
         self.all_ready_at_s = 0.0
         self.is_splitting = False  # every uploader founds a large variant, or trains it
@@ -75,11 +76,14 @@ class FleetClient:
             await asyncio.sleep(0.5)
 
     async def poll_manifests(self, after_round: int) -> None:
+        """Start earlier if the recorder has missed rounds, whose versions it must export."""
+        after_round = min(after_round, self._listed_round)
         for node_id, url in self._urls.items():
             sent_s = time.monotonic()
             if manifests := await self._get_json(f"{url}/v1/manifests?after={after_round}"):
                 view = ManifestView(node_id, sent_s, time.monotonic(), manifests)
                 self._history.manifest_views.append(view)
+                self._listed_round = max(self._listed_round, manifests[-1]["round"])
                 for manifest in manifests:
                     self._variants_by_version.setdefault(manifest["version"], manifest["variants"])
 

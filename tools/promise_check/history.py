@@ -105,6 +105,7 @@ class BoxDisk(Struct):
     is_current: bool = True
     inherited_digest: str | None = None  # of the update that was there at its start
     compacted_positions: set[int] = set()  # of the labels in compacted segments, at the end
+    upgrade_position: int = 0  # 0.4.0, which reports no eviction, evicted the labels before it
 
 
 class Stall(Struct):

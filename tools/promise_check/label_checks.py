@@ -134,11 +134,12 @@ def compute_balance(history: History, disk: BoxDisk) -> Balance | None:
     is_skipped &= ~is_unused & (np.arange(len(positions)) < disk.inherited_count)
     for update in list_counted_updates(disk, rounds):
         is_skipped &= find_used(update.before, positions) | ~find_used(update.after, positions)
+    is_judged = positions >= disk.upgrade_position
     return Balance(
-        int((~find_used(updates[0].before, positions) & ~is_skipped).sum()),
+        int((~find_used(updates[0].before, positions) & ~is_skipped & is_judged).sum()),
         sum(item.label_count for item in list_counted_updates(disk, rounds)),
         int((is_unused & is_logged).sum()),
-        int((is_unused & ~is_logged).sum()),
+        int((is_unused & ~is_logged & is_judged).sum()),
     )
 
 

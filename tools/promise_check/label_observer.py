@@ -117,6 +117,11 @@ class LabelObserver:
         self.read_files()
         self.disk.is_current = False
 
+    def record_upgrade(self) -> None:
+        """Call this after the box of 0.4.0 has stopped, and before this release starts."""
+        self.read_files()
+        self.disk.upgrade_position = min(self.disk.segment_numbers, default=0) * _SEGMENT_BYTES_MAX
+
     def read_files(self) -> None:
         self._read_log()
         path = self._directory / "update"

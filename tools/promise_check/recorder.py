@@ -23,13 +23,15 @@ from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.fleet_client import FleetClient
 from tools.promise_check.history import DRAIN_STEP, History, Traffic
 from tools.promise_check.label_checks import compute_balance
+from tools.promise_check.label_observer import is_in_log
 from tools.promise_check.stalls import parse_stalls
 from tools.promise_check.stores import read_stores
 
 Schedule = Callable[[FaultSchedule], Awaitable[None]]
 # Early commits are on in a deployment, but not for a whole model with the check's short period.
 _POLICY = "dpp,early_commits.enabled=true"
-_DRAIN_ROUND_COUNT_MAX = 15
+# A box reports an eviction at its ninth review, and slow rounds have one in every two periods.
+_DRAIN_PERIOD_COUNT_MAX = 30
 
 
 class Stage(NamedTuple):
@@ -100,8 +102,12 @@ async def record_run(
 def has_evicted_labels(history: History) -> bool:
     """Return whether a trainer may hold labels that no log has, and that it has yet to use."""
     for disk in (item for item in history.box_disks if item.is_current):
-        balance = compute_balance(history, disk)
-        if balance and balance.evicted_count and balance.count_missing(disk) > 0:
+        if (balance := compute_balance(history, disk)) is None:
+            # Its first update may still come, and the check then judges these labels.
+            labels = (item for item in disk.labels if item.position >= disk.upgrade_position)
+            if sum(not is_in_log(disk, label) for label in labels) > disk.dropped_count:
+                return True
+        elif balance.evicted_count and balance.count_missing(disk) > 0:
             return True
     return False
 
@@ -110,7 +116,7 @@ async def drain_labels(history: History, load: asyncio.subprocess.Process) -> No
     """End the labels and the surge, so that each box has the compute to train on what it holds."""
     history.steps.append((time.monotonic(), DRAIN_STEP))
     load.send_signal(signal.SIGUSR1)
-    for _ in range(_DRAIN_ROUND_COUNT_MAX):
+    for _ in range(_DRAIN_PERIOD_COUNT_MAX):
         await asyncio.sleep(ROUND_PERIOD_S)
         if not has_evicted_labels(history):
             return
