@@ -204,6 +204,14 @@ def test_small_losses_do_not_add_up_since_the_gate_follows_the_best_version():
     assert close_payloads(DPP, payloads, create_data(1000, 2), base).skip_reason is None
 
 
+def test_a_step_that_loses_a_few_rows_in_2000_is_shortened(monkeypatch):
+    before, after = np.arange(2000) >= 50, np.arange(2000) >= 58
+    outcomes = [[before] * 3, [after] * 3, [before] * 3]
+    monkeypatch.setattr(ValidationGate, "_measure_outcomes", lambda *_: outcomes.pop(0))
+    result = close_payloads(DPP, [encode_constant(1e-3)] * 3, create_data(2000, 1))
+    assert result.table.gate_reference.accuracies == (before.mean(),) * 3
+
+
 def test_weights_whose_outputs_overflow_never_commit_without_validation_data():
     result = close_payloads(DPP, [encode_constant(1e17)] * 2)
     assert result.skip_reason == "validation_failed: the outputs are not finite"

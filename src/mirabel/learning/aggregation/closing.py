@@ -67,6 +67,7 @@ _PROBE_PASS_FRACTION = 1 / 50
 _REFIT_PASS_COUNT_MIN = 0.25  # more rows gain less than the pass that finds a variant harmless
 # Fewer labels lack classes, and no box can tell that from its own. A whole model overfits them.
 _WHOLE_STEP_LABEL_COUNT = 16
+_HARMLESS_TOLERANCE_MIN = 0.005  # a variant is measured once, so its losses do not add up
 ZERO_UPDATE_NOTES = ("no_compute", "no_change")  # such an update has a weight, but hides no other
 
 
@@ -423,7 +424,8 @@ class RoundCloser:
         if verdict.defect and not verdict.may_be_noise:
             return None, verdict._replace(defect=f"validation_failed: {verdict.defect}")
         if target.entry and not model.trains_scales and measures_harm:
-            limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
+            tolerance = max(policy.variants.stable_gate_tolerance, _HARMLESS_TOLERANCE_MIN)
+            limits = (target.entry.task_indices, tolerance)
             verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
         return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict
 

@@ -87,7 +87,8 @@ class VariantSettings(Settings, frozen=True):
     enabled: bool = True
     # Boxes that see a drift do not depend on the stable model, so it can move slowly and safely.
     stable_step_fraction: Fraction = 0.25
-    stable_gate_tolerance: Fraction = 0.005
+    # Steps on wrong labels use up any tolerance, and the model then stays that much worse.
+    stable_gate_tolerance: Fraction = 0.0
     # The initial value of the fleet's stored setting, with which one or two boxes can learn. It is
     # off because every box can then reconstruct their images. See journal/small-steps.md.
     shares_small_steps: bool = False
