@@ -57,10 +57,10 @@ With 30 iterations it finds a crowd in the drift's remaining bias, and costs mix
 
 | Own step on 128 frames, of those that passed the other checks | Mean gain: all classes; 50%; 75%; one class | Lose over 1 point | Over 10 | Worst |
 | --- | --- | --- | --- | --- |
-| Three seeds that chose the rule (163 steps), before | 11.4; 0.4; 9.1; 1.8 | 21 | 6 | 50 |
-| **After** | 11.4; 0.4; 10.9; 11.1 | 12 | 1 | 13 |
-| Two new seeds (110 steps), before | 11.0; 1.4; 6.9; 7.1 | 12 | 3 | 16 |
-| **After** | 11.0; 1.3; 8.6; 7.1 | 8 | 1 | 11 |
+| Three seeds that chose the rule (163 steps), without it | 11.4; 0.4; 9.1; 1.8 | 21 | 6 | 50 |
+| With the rule | 11.4; 0.4; 10.9; 11.1 | 12 | 1 | 13 |
+| Two new seeds (110 steps), without it | 11.0; 1.4; 6.9; 7.1 | 12 | 3 | 16 |
+| With the rule | 11.0; 1.3; 8.6; 7.1 | 8 | 1 | 11 |
 
 The first rule withheld a mixed camera's step on a task of two classes, of which one had 67% of the answers by chance. So a crowd also needs 1.5 times its share of the gate among the answers, which changed no row above.
 With a weak ResNet-18 on mosaics, the rule fired on mixed cameras in two of eight drifts, where the other checks already withheld every step.
