@@ -8,7 +8,7 @@
 
 **Fix.** The imports run in a thread that is 10 levels nicer. The whole process could not lower its niceness again without privilege, and at idle priority an overload would prevent its start.
 
-**Measured.** On three cores, two runs of 30 surges had 0 and 1 late requests. The old code had 16 there, all in one surge, so these runs are weak evidence.
+**Measured.** On three cores, three runs of 30 surges had 0, 1 and 5 late requests. The old code had 16 there, all in one surge, so these runs are weak evidence.
 
 **Limit.** The interpreter's own start, about 35 ms, still competes, and the failed batch is decoded again.
 

@@ -76,8 +76,11 @@ Two real boxes, with and without the last rule, then got the same arrivals in al
 | 22 | 2 | 113; 100 of 122 | 1,608; 1,503 of 2,871 |
 | 25 | 2 | 57; 61 of 82 | 1,272; 1,106 of 2,038 |
 | 30 | 2 | 65; 64 of 108 | 1,306; 1,221 of 2,136 |
+| 33 | 2 | 21; 26 of 92 | 1,742; 1,742 of 2,138 |
 | 22 | 0.6 | 121; 117 of 122 | 83; 76 of 916 |
 | 25 | 0.6 | 83; 79 of 90 | 116; 86 of 669 |
 | 30 | 0.6 | 77; 67 of 89 | 132; 117 of 674 |
+| 33 | 0.6 | 41; 45 of 95 | 330; 329 of 665 |
 
-It answered 28 more hazards of 613, and gave 408 more bad answers in all. `test_slow_rows_keep_80_percent_of_the_peak_beside_urgent_requests` fails with it.
+It answered 19 more hazards of 800, and gave 409 more bad answers in all. The machine's speed varied, most in the run with 33 ms, which had 3 and 8 late requests.
+`test_slow_rows_keep_80_percent_of_the_peak_beside_urgent_requests` fails with it.
