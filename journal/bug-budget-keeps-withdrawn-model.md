@@ -22,8 +22,7 @@ Exempting every version that a command replaced would need no new field, but the
 **What remains.** A box that has used the whole month's bytes sends nothing, and so hears of nothing. A replica before 0.8.0 drops `rollback_version`, so
 beside one a rollback to a base that the box lacks still waits for the budget.
 
-A box that cannot write to its disk also keeps a withdrawn model, since a version must be durable before it is served (P3). It could refuse every request instead,
-but that would make every answer bad where some were right, and was not tried. `test_box_with_a_full_disk_stops_serving_a_withdrawn_model` is expected to fail.
+A box that cannot write to its disk has [an entry of its own](bug-full-disk-keeps-withdrawn-model.md).
 
 **Test.** `test_budget_does_not_delay_the_base_that_replaces_a_withdrawn_model` and `test_previous_base_outlasts_the_files_that_name_it` in tests/box/agent/test_base_files.py,
 and the two tests `test_box_that_is_ahead_of_its_budget_*` in the same directory.

@@ -8,6 +8,7 @@ always: verify, fsync the model, fsync the selection, fsync the floor, announce.
 
 import asyncio
 import contextlib
+import errno
 import logging
 import random
 import time
@@ -31,6 +32,7 @@ from mirabel.box.storage.models import (
     VersionFloor,
     read_base_digest,
 )
+from mirabel.box.storage.space_reserve import SpaceReserve
 from mirabel.box.storage.swap_log import read_periods
 from mirabel.box.storage.task_history import TaskHistory, read_task_history, write_task_history
 from mirabel.common.allocator import release_free_memory
@@ -67,6 +69,7 @@ class ModelInstaller:
         self._context = context
         self._on_fetched = on_fetched
         self._store = ModelStore(config.data_dir)
+        self._reserve = SpaceReserve(config.data_dir)
         self._floor = config.version_floor_file and VersionFloor(
             config.version_floor_file, config.fleet.fleet_id
         )
@@ -183,6 +186,7 @@ class ModelInstaller:
                 try:
                     await self._install_models()
                     await self._repair_files()
+                    await self._allocate_reserve()
                     break
                 except ModelWithdrawnError:
                     logger.info("model_fetch_withdrawn")
@@ -278,6 +282,15 @@ class ModelInstaller:
                 if await self._store_contents({file: await self._fetch_unless_intact(file)}):
                     self._context.shared_state.record_repair()
         self._is_damage_suspected = False
+
+    async def _allocate_reserve(self) -> None:
+        """Keep room for a model like the installed one, and for its base file."""
+        context, file = self._context, self.planner.installed
+        if file is not None:
+            has_base = self._store.is_known_to_name_base(file)
+            byte_count = context.budget.model_bytes + has_base * context.model.file_bytes
+            if not self._reserve.has_capacity(byte_count):
+                await context.disk.run(self._reserve.allocate_space, byte_count)
 
     async def _store_file(self, fetch: Fetch, pointer: ModelPointer) -> None:
         """Store `fetch` together with the stable model that its clean cameras need, or neither."""
@@ -382,7 +395,8 @@ class ModelInstaller:
         if models or bases:
             self.planner.remove_obsolete_files(contents)
             kept = self.planner.files | contents.keys()
-            await disk.run(self._write_files, models, bases, kept, digests)
+            is_urgent = self.planner.is_replacement_urgent()
+            await disk.run(self._write_files, models, bases, kept, digests, is_urgent)
         self._downloader.discard_downloads()
         return bool(models or bases)
 
@@ -403,8 +417,16 @@ class ModelInstaller:
 
     async def _check_disk(self, byte_count: int) -> None:
         """After a failed write, download nothing until the disk can take `byte_count` bytes."""
-        if self._has_write_failed:
-            await self._context.disk.run(self._store.check_writable, byte_count)
+        if not self._has_write_failed:
+            return
+        disk = self._context.disk
+        try:
+            await disk.run(self._store.check_writable, byte_count)
+        except OSError as error:
+            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            may_use_reserve = is_full and self.planner.is_replacement_urgent()
+            if not (may_use_reserve and await disk.run(self._reserve.read_size) > 0):
+                raise
 
     def _write_files(
         self,
@@ -412,10 +434,13 @@ class ModelInstaller:
         bases: Mapping[str, Bytes],
         kept_files: set[ModelFile],
         base_digests: set[str | None],
+        uses_reserve: bool,
     ) -> None:
         store = self._store
         try:
             history = self._read_task_history()
+            if uses_reserve:
+                self._reserve.release_space()
             store.delete_models({*store.list_models()} - kept_files)
             if bases:  # until then, a rollback or the end of a canary needs no download of one
                 store.delete_unused_bases(base_digests)
@@ -487,6 +512,10 @@ class ModelInstaller:
         names = {index: name for index in tasks if (name := get_name(index))}
         selection = Selection(1, file, stable, tasks, self.planner.create_stored_pointer(), names)
         if self._floor and file.version > self._get_announced_version():
+            previous = self._selected
+            # The model may have taken the last space, which `selection.json` needs.
+            if self._has_floor_failed and previous and self.planner.is_withdrawn(previous.file):
+                await self._context.disk.run(self._reserve.release_space)
             try:
                 await self._context.disk.run(self._raise_floor, self._floor, selection)
             except OSError:

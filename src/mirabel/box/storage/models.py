@@ -179,6 +179,10 @@ class ModelStore:
             self.read_model(file)
         return self._base_digests.get(file)
 
+    def is_known_to_name_base(self, file: ModelFile) -> bool:
+        """As `find_base_digest`, with no I/O."""
+        return self._base_digests.get(file) is not None
+
     def read_base(self, digest: str) -> memoryview:
         """Return the server's copy, if the file still equals that."""
         return map_sealed_copy(get_base_path(self._directory, digest))[0]

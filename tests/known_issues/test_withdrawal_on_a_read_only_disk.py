@@ -9,11 +9,11 @@ from tests.support.waiting import wait_until_async
 
 
 @mark_known_issue("a version must be durable before it is served")
-async def test_box_with_a_full_disk_stops_serving_a_withdrawn_model(
+async def test_box_with_a_read_only_disk_stops_serving_a_withdrawn_model(
     box, fleet, monkeypatch, caplog
 ):
     def fail_write(*_):
-        raise OSError(errno.ENOSPC, "No space left on device")
+        raise OSError(errno.EROFS, "Read-only file system")
 
     publish_bad_model(fleet, is_canary=False)
     await box.boot()
