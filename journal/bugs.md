@@ -629,13 +629,14 @@ These notes are new or revised. A few bugs came from this release's own changes,
 
 These notes are new or revised, and some record only a further attempt. A few bugs came from this release's own changes, and were in no release.
 
-- [Learning without labels collapsed the camera of one task](bug-alignment-ignores-task-scenes.md)
+- [Learning without labels collapsed the camera of one task (partly open)](bug-alignment-ignores-task-scenes.md)
 - [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
 - [A box with a blank camera counted as serving](bug-blank-camera-counts-as-serving.md)
 - [A box with a monthly budget served a withdrawn model for days (partly open)](bug-budget-keeps-withdrawn-model.md)
 - [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
 - [The checker blamed an update that crossed a command](bug-checker-blames-an-update-during-a-command.md)
-- [The promise check blamed a booting box when its own recorder stalled (partly open)](bug-checker-dates-boot-late.md)
+- [The promise check blamed a booting box when its own recorder stalled](bug-checker-dates-boot-late.md)
+- [The promise check reported lost labels and a missing export in an upgrade (partly open)](bug-checker-reports-lost-labels.md)
 - [A change of the class mix raises false alarms (open)](bug-class-mix-raises-false-alarms.md)
 - [After a restore, a box in a cohort reported too few of its lost labels](bug-cohort-restore-omits-evicted-labels.md)
 - [The commit delay omitted the replication and the swap](bug-commit-delay-omits-the-replication.md)
@@ -648,11 +649,14 @@ These notes are new or revised, and some record only a further attempt. A few bu
 - [A report of another boot replaced a box's status and demand](bug-earlier-boot-replaces-the-newest.md)
 - [An early refusal of `_all` counted every task](bug-early-refusal-counts-every-task.md)
 - [An evicted label counted only in the round of its eviction (partly open)](bug-evicted-labels-of-a-missed-round.md)
+- [A failed rename was logged at every retry](bug-failed-rename-floods-the-log.md)
 - [A gateway on a slow link discarded its own transfers (partly open)](bug-failover-discards-transfers.md)
 - [One fast clock deleted frames that were seconds old (partly open)](bug-fast-clock-deletes-frames.md)
 - [The first labels of mistakes alone moved a camera (partly open)](bug-first-labels-of-mistakes.md)
+- [A box missed its client's first pause in a surge](bug-first-pause-of-a-surge-is-missed.md)
 - [Two early rounds do not always halve a drift's error (partly open)](bug-first-rounds-omit-a-box.md)
 - [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
+- [A box with a full disk kept serving a withdrawn model (partly open)](bug-full-disk-keeps-withdrawn-model.md)
 - [With many tasks, the gate took 1.75 GB and stalled every replica](bug-gate-memory-with-many-tasks.md)
 - [A stolen gateway could send its boxes any model or `ca.pem` (partly open)](bug-gateway-forges-models.md)
 - [A gateway can reuse the tokens and credentials that it relays (open)](bug-gateway-reuses-credentials.md)
@@ -668,10 +672,11 @@ These notes are new or revised, and some record only a further attempt. A few bu
 - [Late labels of another drift trained the present drift's variant](bug-late-labels-train-present-variant.md)
 - [`MirabelModelWorse` missed a drift while no round committed](bug-model-worse-alert-misses-a-drift.md)
 - [An error in the monitor left old warnings as current](bug-monitor-error-keeps-old-warnings.md)
+- [A worker moved to a core that a more urgent program held (partly open)](bug-moved-worker-is-starved.md)
 - [A new camera's first frames got the night's variant (partly open)](bug-new-camera-starts-on-variant.md)
 - [A camera at night joined the variant of fog](bug-night-matches-fog.md)
 - [A box showed no error after its drift had ended](bug-no-error-after-a-drift.md)
-- [On an ordinary day, learning can be slightly worse than a frozen model (open)](bug-noisy-labels-use-the-gate-tolerance.md)
+- [On an ordinary day, learning was slightly worse than a frozen model (partly open)](bug-noisy-labels-use-the-gate-tolerance.md)
 - [One slow box of 0.4.0 held an early round for up to a period (open)](bug-old-box-holds-early-round.md)
 - [A box of 0.4.0 loses the labels of a rejected update (open)](bug-old-box-loses-rejected-labels.md)
 - [A box that is too old for the current version refuses everything after a reboot (open)](bug-old-box-refuses-after-reboot.md)
@@ -695,6 +700,7 @@ These notes are new or revised, and some record only a further attempt. A few bu
 - [A reseed never ended on slow links (partly open)](bug-reseed-sends-whole-store.md)
 - [A power cut erased the swap log of earlier boots](bug-restart-delays-swap-log-sync.md)
 - [A replica's restart forgot a dead gateway and a worse model](bug-restart-forgets-trouble.md)
+- [A restore repeated a rollback that was known to have failed](bug-restore-repeats-failed-rollback.md)
 - [A restore served a model that had been withdrawn after the backup (partly open)](bug-restore-revives-withdrawn-model.md)
 - [After a restore, labels of one task trained another](bug-restore-task-index.md)
 - [The labels of rounds that a restore undid never trained again (partly open)](bug-restore-uses-up-labels.md)
@@ -720,5 +726,6 @@ These notes are new or revised, and some record only a further attempt. A few bu
 - [A version that could not be announced kept a camera on its variant](bug-unwritable-disk-keeps-variant.md)
 - [The upgrade of a box from 0.4.0 can count a few labels twice (open)](bug-upgrade-counts-labels-twice.md)
 - [An upgrade keeps three kinds of faulty state that 0.2.0 stored (open)](bug-upgrade-keeps-faulty-state.md)
+- [A variant without labels can harm one of several cameras with their own scenes (open)](bug-variant-harms-camera-of-other-scenes.md)
 - [A variant outlasts a drift that keeps the signature (open)](bug-variant-outlasts-hidden-drift.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
