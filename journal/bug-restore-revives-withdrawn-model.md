@@ -30,6 +30,8 @@ revive a model. Deleting them at a bootstrap would lose them if that bootstrap w
 
 **What remains.** A replica before 0.8.0 drops the list and the id, and the directory then has its own commands and intents, with no id. So has a fleet that such a release bootstrapped, though it gains the list.
 
+After 40 rollbacks that no command saw, each to an earlier rollback's version, a restore served the backup's model. One `status` among them prevented it. The list is bounded because every heartbeat has the head.
+
 The dashboard's rollback, and its withdrawal of a tag's canary, are lost if every replica's disk is lost before any such command has run. Take two histories that differ only in that click. The backup and the directories are equal,
 and so is a box that was parked at the time. If that box connects first, the restored fleet has equal inputs in both, and must give it the backup's model in one of them. Boxes
 that carried signed withdrawals could shorten the error, but not prevent it. A tag's canary could be dropped in both histories, but a restore is promised to keep it, and no command gives it back to its tag.

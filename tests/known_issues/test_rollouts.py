@@ -4,6 +4,8 @@ import asyncio
 
 from benchmarks.rounds.rollouts import Case, simulate_rollout
 from mirabel.cluster.backups import write_backup
+from mirabel.cluster.withdrawals import find_rollback_target
+from mirabel.wire.withdrawals import Withdrawals
 from tests.coordinator.api.conftest import replica  # noqa: F401
 from tests.coordinator.api.test_publishing import run_command, write_model
 from tests.support.coordinators import restore_replica
@@ -30,3 +32,11 @@ async def test_restore_repeats_a_rollback_of_the_dashboard(replica, tmp_path):  
     expected = status.fleet.model.digest
     await restore_replica(replica, tmp_path / "backup.zip")
     assert (await asyncio.to_thread(replica.operator.resume_fleet)).model.digest == expected
+
+
+@mark_known_issue("the head lists only the last 32 rollbacks")
+def test_restore_follows_33_rollbacks_that_no_command_saw():
+    withdrawals = Withdrawals().add_rollback(3, 1)
+    for version in range(4, 36):
+        withdrawals = withdrawals.add_rollback(version, 3)
+    assert find_rollback_target(dict(withdrawals.rollbacks), saved_version=2) == 1
