@@ -3,9 +3,40 @@
 **Problem.** 0.4.0 leaves almost no idle CPU time in a surge of 1,000 real boxes, and collapses when the hypervisor withholds some.
 [The manual](../docs/performance.md#1000-boxes) has the command. This entry has every series, the latest first.
 
+## 0.8.0 and 0.5.0
+
+[The manual](../docs/performance.md#1000-boxes) has the series of 85e2937a, which precedes the space reserve and the gate's new tolerance. Server and agent took 87, 88 and 90% of 0.5.0's time for an answer, against 86 to 92% in 0.7.0.
+The whole runs took 3,242, 3,271 and 3,163 s of CPU time, against 3,757, 3,406 and 3,369; 0.5.0's first was also the first on its virtual machine. The six late requests of the second run had no stall of a core, and came in the seconds of two commits.
+In the first run, one round committed 5.2 s late without 80 uploads. The third round of the second run counted 123 of 350 drifted boxes, with under 1% withheld in the surge.
+
+In an earlier series, the host happened to withhold more from the new build:
+
+| | 3241040b | 0.5.0 |
+| --- | --- | --- |
+| Withheld in the surge, % | 6.1; 10.8; 1.8 | 1.5; 0.1; 1.3 |
+| Bad answers, % | 40.2; **55.3**; 33.3 | 47.1; 35.8; 45.5 |
+| Refused, % | 5.8; **21.7**; 2.8 | 3.6; 2.8; 2.8 |
+| Late; none was lost | 226; 909; 6 | 540; 0; 0 |
+| Updates counted | 858; 336; 1,440 | 701; 1,436; 831 |
+| Server and agent, µs an answer | 186; 232; 173 | 191; 169; 195 |
+
+The new builds had late requests in five of these six runs, and 0.5.0 in two. The withheld time differs too much to tell whether the fixes caused that.
+
 ## c1ab1cc3 and 0.5.0
 
-[The manual](../docs/performance.md#1000-boxes) has the tables. **The goals were 60% of 0.5.0's server and agent time, and a third of the machine idle. They are missed:** the three pairs gave 92, 87 and 86%, and 8 to 19% idle.
+| | 0.7.0 | 0.5.0 |
+| --- | --- | --- |
+| Bad answers, % | 33.8; 33.5; 31.8 | 46.8; 45.5; 36.3 |
+| Refused, % | 2.8; 2.8; 2.8 | 3.0; 2.8; 2.8 |
+| Late | 0; **3**, in a stall of a core; 0 | 0; 0; 0 |
+| Lost | 0; 0; 0 | 0; 0; 0 |
+| Updates counted in five rounds | 1,426; 1,427; 1,444 | 583; 794; 1,432 |
+| Server's µs per answer in the surge | 150; 142; 129 | 151; 151; 137 |
+| Agent's | 30; 27; 24 | 45; 43; 40 |
+| Idle CPU in the surge, % | 7.6; 13.0; 19.0 | 4.6; 5.5; 11.4 |
+| Withheld by the hypervisor in the surge, % | 2.3; 0.1; 0.0 | 1.3; 1.1; 0.0 |
+
+**The goals were 60% of 0.5.0's server and agent time, and a third of the machine idle. They are missed:** the three pairs gave 92, 87 and 86%, and 8 to 19% idle.
 The whole runs took 3,236, 3,259 and 2,991 s of CPU time, against 3,782, 3,442 and 3,245; 0.5.0's first was also the first on its virtual machine. What stands in the way is [the server](answer-cost.md#what-stands-in-the-way).
 
 Most of the gain in bad answers is that trainers no longer starve: two of 0.5.0's runs had rounds with over 250 `trainer_late`. In the calmest pair it is 4.5 points.
